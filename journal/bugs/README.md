@@ -659,6 +659,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [ZA3. A key runs again after a resync and a take-over (open)](ZA3-key-runs-again-after-a-resync-and-a-take-over.md)
 - [AC1. An undecided part could not be given up](AC1-undecided-part-cannot-be-given-up.md)
 - [AC3. Verify and resync passed a restored row whose entity had a part queued](AC3-resync-passes-a-restored-table-whose-part-is-queued.md)
+- [AC5. An override took back a part that its log had](AC5-override-takes-back-a-part-that-its-log-has.md)
 - [AA1. A patch was refused for the backlog of a part that it only tested](AA1-tested-part-is-refused-for-its-backlog.md)
 - [AA2. Large rows stopped every wait](AA2-large-rows-stop-every-wait.md)
 - [AA3. A reused key took another database for the same](AA3-key-takes-another-database-for-the-same.md)

@@ -29,6 +29,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backup has one update of the patient. The old cluster went on for a while after it. */
@@ -75,6 +76,35 @@ final class RestoredTest {
         .as("the part of a row that is ahead")
         .containsExactly(part("records", "{\"n\":7}"));
     assertThat(shown.getVersion()).isGreaterThan(ceiling);
+    assertThat(rowAfterAnIncrement()).isEqualTo("{\"n\":8}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, '{\"n\":0}'", "true, ''", "false, '{\"n\":0}'", "false, not JSON"})
+  void aRowWithOlderDataGivesThePartOnlyItsToken(boolean restores, String row) {
+    tables.put("records", PATIENT, backedUp + 5, row);
+    tables.setDataToken("records", PATIENT, backedUp - 1);
+    if (restores) {
+      restore();
+    } else {
+      override();
+    }
+
+    EntityRecord shown = world.ask(read()).getRecord();
+    assertThat(shown.getPartsList()).containsExactly(part("records", "{\"n\":1}"));
+    world.electSomewhere();
+    world.pass(2_000);
+    assertThat(world.ask(read()).getRecord()).isEqualTo(shown);
+    assertThat(rowAfterAnIncrement()).isEqualTo("{\"n\":2}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRowWhoseDataIsNoOlderIsAdoptedDespiteALaterGiveUp(int ahead) {
+    tables.put("records", PATIENT, backedUp + 5, "{\"n\":7}");
+    tables.setDataToken("records", PATIENT, backedUp + ahead);
+    restore();
+
     assertThat(rowAfterAnIncrement()).isEqualTo("{\"n\":8}");
   }
 

@@ -49,6 +49,12 @@ final class SeededTables implements Databases {
     rows.put(new Key(database, entity), row.setValue(ByteString.copyFromUtf8(value)).build());
   }
 
+  /** The update after that token was given up, and no part has come since. */
+  void setDataToken(String database, String entity, long token) {
+    rows.put(
+        new Key(database, entity), row(database, entity).toBuilder().setDataToken(token).build());
+  }
+
   HeldRow row(String database, String entity) {
     HeldRow none = HeldRow.newBuilder().setEntity(entity).setValue(ByteString.EMPTY).build();
     return rows.getOrDefault(new Key(database, entity), none);

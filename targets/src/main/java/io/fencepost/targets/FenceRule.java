@@ -23,6 +23,18 @@ public final class FenceRule {
         : answer;
   }
 
+  /**
+   * The data token once that write is applied. It stays behind from a give-up until the next part
+   * or repair.
+   */
+  public static long dataTokenAfter(Write write, long dataToken) {
+    boolean staysBehind =
+        write.getKind() == Write.Kind.TOKEN_ONLY
+            && !write.getRepair()
+            && (write.getEventsCount() == 0 || dataToken < write.getPrevious());
+    return staysBehind ? dataToken : write.getToken();
+  }
+
   /** Whether it is an update under the very token that the database has. */
   public static boolean seemsRepeated(Write write, long held) {
     return write.getKind() == Write.Kind.UPDATE && write.getToken() == held;

@@ -89,6 +89,24 @@ public abstract class TargetConformance extends TargetFixture {
   }
 
   @Test
+  void tellsHowOldItsDataIsFromAGiveUpUntilTheNextPart() {
+    if (!givesValuesBack()) {
+      return;
+    }
+    offer(write("a", 2, 0), write("b", 2, 0), write("c", 2, 0), write("d", 2, 0));
+    offer(givenUp("a", 3, 2), givenUp("b", 3, 2), givenUp("c", 3, 2), givenUp("never", 3, 0));
+    offer(givenUp("a", 4, 3), write("b", 4, 3), of(Kind.RESTORE, write("c", 3, 0)));
+
+    assertThat(target.read(List.of("a", "b", "c", "d", "never"), true).join())
+        .map(it -> it.hasDataToken() ? it.getDataToken() : -1)
+        .containsExactly(2L, -1L, -1L, -1L, 0L);
+  }
+
+  private static Write givenUp(String entity, long token, long previous) {
+    return of(Kind.TOKEN_ONLY, write(entity, token, previous, ""));
+  }
+
+  @Test
   void tellsItsHighestToken() {
     assertThat(target.highestToken(100).join()).isZero();
     offer(write("a", 5, 0), write("b", 9, 0, ""), write("c", 7, 0), write("d", 100, 0));

@@ -1,8 +1,11 @@
 package io.fencepost.core.reign;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.compare.RowOverlay;
+import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.core.state.Records;
 import io.fencepost.core.state.Restored;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adopts one database's rows, in batches: looks at the record, reads the row, and then takes a turn
@@ -32,7 +36,7 @@ import java.util.function.Consumer;
  *
  * <p>After a restore, a part from the backup counts only once its row is seen not to be ahead of
  * it. That is not logged, since it would cost a write for every part. A row that is ahead replaces
- * those of the part's fields that it holds.
+ * those of the part's fields that it holds, unless its data is older. Then it gives only its token.
  */
 final class Adopter {
   private static final int MAX_CHECKS_IN_FLIGHT = 2;
@@ -54,8 +58,10 @@ final class Adopter {
 
   /**
    * @param previous the token that the entity's next update for this database is to follow
+   * @param part null if the record keeps its value
    */
-  private record Judged(long baseVersion, long previous, ByteString part, Adoption adoption) {}
+  private record Judged(
+      long baseVersion, long previous, @Nullable ByteString part, Adoption adoption) {}
 
   /** What a request waits for goes before what the import command does. */
   private static final class Lanes {
@@ -319,6 +325,9 @@ final class Adopter {
   /** The lock keeps the record still while a worker reads it. */
   private Judged judge(Turn turn) {
     StoredRecord record = records.read(turn.wanted().entity());
+    if (Adoption.hasOlderData(turn.row(), record, database)) {
+      return new Judged(record.getVersion(), turn.row().getToken(), null, Adoption.ADOPTED);
+    }
     long own = new PartTokens(record).of(database.getId());
     // Without a part, that is the token of an event, which may still be queued.
     boolean followsRow = own == 0 || Adoption.isAhead(turn.row(), own, database);
@@ -361,6 +370,8 @@ final class Adopter {
   private boolean settle(Turn turn, Judged judged) {
     if (judged.adoption().kind() != Adoption.Kind.ADOPTED) {
       finish(turn.wanted(), judged.adoption());
+    } else if (judged.part() == null && !reign.proposals().mayLog(Formats.ADOPTED_TOKENS)) {
+      finish(turn.wanted(), Adoption.unavailable("An upgrade is unfinished."));
     } else if (reign.proposals().isFull()) {
       finish(turn.wanted(), Adoption.unavailable(reign.proposals().whyFull().getDetail()));
     } else {
@@ -381,7 +392,8 @@ final class Adopter {
             .setDatabase(database.getId())
             .setAdopted(true)
             .setPrevious(judged.previous())
-            .setValue(judged.part());
+            .setKeepsValue(judged.part() == null)
+            .setValue(requireNonNullElse(judged.part(), ByteString.EMPTY));
     Intent intent =
         Intent.newBuilder()
             .setEntity(turn.wanted().entity())

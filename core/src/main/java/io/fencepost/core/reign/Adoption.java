@@ -50,6 +50,18 @@ record Adoption(Kind kind, String why) {
     return row.getToken() > partToken && Restored.mayBeAhead(database, partToken);
   }
 
+  /**
+   * Whether only the row's token is ahead. The part was given up, and the updates that have raised
+   * the token since brought no value.
+   */
+  static boolean hasOlderData(HeldRow row, StoredRecord record, Database database) {
+    RecordDraft parts = new RecordDraft(record);
+    return row.hasDataToken()
+        && row.getDataToken() < parts.valueToken(database.getId())
+        && row.getToken() < Limits.ROW_TOKEN_LIMIT
+        && isAhead(row, parts.token(database.getId()), database);
+  }
+
   /** A database that gives no values back has had a part only if its fence has a token. */
   static boolean isNoRow(HeldRow row) {
     return row.getValue().isEmpty() && row.getToken() == 0;

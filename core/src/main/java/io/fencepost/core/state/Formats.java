@@ -132,6 +132,9 @@ public final class Formats {
   /** A leap of the log's time at a take-over. An older replica would not make it. */
   public static final int LEAPING_TIME = 8;
 
+  /** Adoptions of a row's token alone. An older replica would give the part another token. */
+  public static final int ADOPTED_TOKENS = 8;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
   public static final int NEWEST = 8;
 
@@ -297,7 +300,7 @@ public final class Formats {
           return EVENTS;
         }
         if (part.getAdopted()) {
-          format = REAL_DATABASES;
+          format = part.getKeepsValue() ? ADOPTED_TOKENS : REAL_DATABASES;
         }
       }
     }

@@ -75,16 +75,22 @@ public final class RecordDraft {
     return index < 0 ? 0 : parts.get(index).getToken();
   }
 
+  /** See {@link #valueTokenOf}. 0 if the database has no part. */
+  public long valueToken(int database) {
+    int index = indexOf(database);
+    return index < 0 ? 0 : valueTokenOf(parts.get(index));
+  }
+
   public void put(long token, StepPart part) {
     version = token;
     if (part.getKeepsValue()) {
-      advance(part.getDatabase(), token);
+      advance(part.getDatabase(), tokenOf(part, token));
       return;
     }
     put(
         StoredPart.newBuilder()
             .setDatabase(part.getDatabase())
-            .setToken(part.getAdopted() ? part.getPrevious() : token)
+            .setToken(tokenOf(part, token))
             .setValue(part.getValue())
             .build());
   }
@@ -93,7 +99,7 @@ public final class RecordDraft {
   void putChange(long token, StepPart part) {
     if (part.getKeepsValue()) {
       version = token;
-      put(EventTokens.of(part.getDatabase(), token));
+      put(EventTokens.of(part.getDatabase(), tokenOf(part, token)));
     } else {
       put(token, part);
     }
@@ -126,6 +132,10 @@ public final class RecordDraft {
 
   public StoredRecord build() {
     return StoredRecord.newBuilder().setVersion(version).addAllParts(parts).build();
+  }
+
+  private static long tokenOf(StepPart part, long stepToken) {
+    return part.getAdopted() ? part.getPrevious() : stepToken;
   }
 
   private void put(StoredPart part) {

@@ -75,6 +75,9 @@ record AppliedTable(FenceTable table, boolean isFence) {
       Applied applied = entry == null ? null : Applied.at(row.getToken(), entry.detail());
       Baseline.Seen found = seen.get(row.getEntity());
       HeldRow.Builder result = row.toBuilder().setSince(HeldRow.Since.UNRECORDED);
+      if (applied != null && applied.isGivenUp()) {
+        result.setDataToken(applied.dataToken());
+      }
       if (applied != null && found != null) {
         Baseline baseline = Baseline.of(found, applied.row(), null, beganEmpty);
         RowDigest noted = Objects.requireNonNullElse(applied.row(), RowDigest.NO_ROW);

@@ -22,8 +22,8 @@ import java.util.Set;
  */
 final class PartDigest {
   static final String DELETED = "deleted";
+  static final String UNKNOWN = "unknown";
 
-  private static final String UNKNOWN = "unknown";
   private static final int MAX_FIELDS = 1_000;
   private static final long OBJECT_BIT = 1;
 

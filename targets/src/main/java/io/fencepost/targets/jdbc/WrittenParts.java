@@ -1,10 +1,13 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.HeldRow.Since;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.FenceRule;
 import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
 import java.sql.Connection;
@@ -15,11 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Keeps the {@link PartDigest} of what a department's own statements were last given, beside each
  * token. It goes back with a restore, and so tells what the backup should hold. An earlier
  * version's fence has no column for it, and is used without until that has been added.
+ *
+ * <p>A note reads {@code token:digest}. After a give-up, a space and the data token follow.
  */
 final class WrittenParts {
   /** One transaction's view. */
@@ -46,15 +52,27 @@ final class WrittenParts {
     /** Takes the writes that have advanced their tokens, each entity's in order. */
     void store(List<Write> passed) throws SQLException {
       Map<String, Long> tokens = new TreeMap<>();
-      passed.forEach(it -> tokens.put(it.getEntity(), it.getToken()));
-      passed.forEach(this::add);
+      Map<String, Long> dataTokens = new HashMap<>();
+      for (Write write : passed) {
+        String entity = write.getEntity();
+        long noted = dataTokenIn(before.get(), entity).orElse(write.getPrevious());
+        dataTokens.put(
+            entity, FenceRule.dataTokenAfter(write, dataTokens.getOrDefault(entity, noted)));
+        tokens.put(entity, write.getToken());
+        add(write);
+      }
       List<Write> notes = new ArrayList<>();
       for (Map.Entry<String, Long> each : tokens.entrySet()) {
         long token = each.getValue();
         Write.Builder note =
             Write.newBuilder().setEntity(each.getKey()).setToken(token).setPrevious(token);
-        digestOf(each.getKey())
-            .map(digest -> ByteString.copyFromUtf8(prefixFor(token) + digest))
+        long dataToken = dataTokens.getOrDefault(each.getKey(), token);
+        Optional<String> digest = digestOf(each.getKey());
+        if (dataToken < token) {
+          digest = Optional.of(digest.orElse(PartDigest.UNKNOWN) + " " + dataToken);
+        }
+        digest
+            .map(text -> ByteString.copyFromUtf8(prefixFor(token) + text))
             .ifPresent(text -> notes.add(note.setValue(text).build()));
       }
       fence.update(connection, notes, Applied.COLUMN);
@@ -106,27 +124,37 @@ final class WrittenParts {
                 .entries(
                     connection, Lists.transform(rows, HeldRow::getEntity), Detail.APPLIED, false)
                 .get();
-    return rows.stream()
-        .map(row -> row.toBuilder().setSince(sinceOf(row, entries)).build())
-        .toList();
+    return rows.stream().map(row -> judged(row, entries)).toList();
   }
 
-  private static Since sinceOf(HeldRow row, Map<String, Entry> entries) {
+  private static HeldRow judged(HeldRow row, Map<String, Entry> entries) {
+    String entity = row.getEntity();
+    HeldRow.Builder judged = row.toBuilder().setSince(Since.UNRECORDED);
     // A delivery may have come since the row was read.
-    return digestIn(entries, row.getEntity())
-        .filter(
-            digest -> entries.getOrDefault(row.getEntity(), Entry.NONE).token() == row.getToken())
-        .map(digest -> PartDigest.since(digest, row.getValue()))
-        .orElse(Since.UNRECORDED);
+    if (entries.getOrDefault(entity, Entry.NONE).token() == row.getToken()) {
+      digestIn(entries, entity)
+          .ifPresent(digest -> judged.setSince(PartDigest.since(digest, row.getValue())));
+      dataTokenIn(entries, entity).ifPresent(judged::setDataToken);
+    }
+    return judged.build();
+  }
+
+  private static Optional<String> digestIn(Map<String, Entry> entries, String entity) {
+    return wordsIn(entries, entity).findFirst();
+  }
+
+  private static Optional<Long> dataTokenIn(Map<String, Entry> entries, String entity) {
+    return wordsIn(entries, entity).skip(1).findFirst().map(Longs::tryParse);
   }
 
   /** An earlier version advances the token and leaves the note, which then says nothing. */
-  private static Optional<String> digestIn(Map<String, Entry> entries, String entity) {
+  private static Stream<String> wordsIn(Map<String, Entry> entries, String entity) {
     Entry entry = entries.getOrDefault(entity, Entry.NONE);
     String prefix = prefixFor(entry.token());
-    return Optional.ofNullable(entry.detail())
-        .filter(text -> text.startsWith(prefix))
-        .map(text -> text.substring(prefix.length()));
+    String text = entry.detail();
+    return text != null && text.startsWith(prefix)
+        ? Splitter.on(' ').splitToStream(text.substring(prefix.length()))
+        : Stream.empty();
   }
 
   private static String prefixFor(long token) {

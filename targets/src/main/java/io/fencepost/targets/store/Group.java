@@ -14,6 +14,7 @@ import io.fencepost.targets.KeyAges;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class Group {
   private final Map<String, Row> changed = new HashMap<>();
   private final List<AppliedWrite> applied = new ArrayList<>();
   private final List<KeyTrace> keys = new ArrayList<>();
+  private final Map<String, List<Write>> unusual = new HashMap<>();
   private final long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
 
   /** Takes the latest rows of the entities that the group names. */
@@ -56,6 +58,11 @@ final class Group {
     return keys;
   }
 
+  /** Each entity's applied writes, from its first that was not an update with a part. */
+  Collection<List<Write>> unusual() {
+    return unusual.values();
+  }
+
   private Answer judge(Write write) {
     Row row = changed.get(write.getEntity());
     if (row == null) {
@@ -67,6 +74,9 @@ final class Group {
     }
     if (write.hasKey() || write.hasRepairTrace()) {
       KeyAges.tracesOf(write).forEach(keys::add);
+    }
+    if (write.getKind() != Write.Kind.UPDATE || unusual.containsKey(write.getEntity())) {
+      unusual.computeIfAbsent(write.getEntity(), entity -> new ArrayList<>()).add(write);
     }
     if (write.getKind() == Write.Kind.TOKEN_ONLY && write.getEventsCount() == 0) {
       changed.put(write.getEntity(), row.withToken(write.getToken()));

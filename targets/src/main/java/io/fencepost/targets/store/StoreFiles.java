@@ -17,6 +17,7 @@ import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.ShardMarks;
 import io.fencepost.protocol.StampRequest;
 import io.fencepost.protocol.StoredEntity;
+import io.fencepost.protocol.Write;
 import io.fencepost.targets.MarkRule;
 import io.fencepost.targets.rocks.DurableFolders;
 import io.fencepost.targets.rocks.PrivateFolders;
@@ -49,6 +50,7 @@ import org.rocksdb.WriteOptions;
  * history   writes applied after a group  → that group's {@link AppliedWrites}
  *           the empty key                 → {@link FenceState}, for its stamp and its pause
  *           one zero byte                 → {@link ShardMarks}
+ *           the byte 0xfe and an entity   → {@link DataTokens}
  *           from the byte 0xff on         → {@link StoreKeys}
  * </pre>
  */
@@ -67,6 +69,7 @@ final class StoreFiles implements AutoCloseable {
   private final ColumnFamilyHandle rows;
   private final ColumnFamilyHandle history;
   private final StoreKeys keys;
+  private final DataTokens dataTokens;
   private final HistoryMode mode;
   private final WriteOptions synced = new WriteOptions().setSync(true);
   private final ConfirmedMark confirmed;
@@ -91,6 +94,7 @@ final class StoreFiles implements AutoCloseable {
     this.rows = families.get(0);
     this.history = families.get(1);
     this.keys = new StoreKeys(rocks, history);
+    this.dataTokens = new DataTokens(rocks, history);
   }
 
   static StoreFiles open(Path data, HistoryMode mode) throws IOException {
@@ -129,6 +133,10 @@ final class StoreFiles implements AutoCloseable {
     return keys;
   }
 
+  DataTokens dataTokens() {
+    return dataTokens;
+  }
+
   long applied() {
     return applied;
   }
@@ -165,6 +173,9 @@ final class StoreFiles implements AutoCloseable {
         batch.put(history, Longs.toByteArray(appliedAfter), writes.toByteArray());
       }
       keys.note(group.keys(), batch);
+      for (List<Write> writes : group.unusual()) {
+        dataTokens.note(writes, batch);
+      }
       rocks.write(synced, batch);
       confirmed.write(rocks.getLatestSequenceNumber());
       applied = appliedAfter;
@@ -249,7 +260,9 @@ final class StoreFiles implements AutoCloseable {
     return new Cursor<>(
         rocks.newIterator(rows),
         (entity + '\0').getBytes(UTF_8),
-        (key, value) -> List.of(Row.decode(value).held(new String(key, UTF_8), withValues)));
+        (key, value) ->
+            List.of(
+                dataTokens.addedTo(Row.decode(value).held(new String(key, UTF_8), withValues))));
   }
 
   Cursor<AppliedWrite> history(long from, boolean withValues) {
@@ -257,7 +270,7 @@ final class StoreFiles implements AutoCloseable {
         rocks.newIterator(history),
         Longs.toByteArray(from),
         (key, value) -> {
-          if (StoreKeys.owns(key)) {
+          if (StoreKeys.owns(key) || DataTokens.owns(key)) {
             return List.of();
           }
           List<AppliedWrite> writes = AppliedWrites.parseFrom(value).getWritesList();

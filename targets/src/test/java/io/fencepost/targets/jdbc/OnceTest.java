@@ -122,6 +122,20 @@ class OnceTest extends OnEachServer {
   }
 
   @Test
+  void theFenceOfOwnStatementsTellsHowOldARowIsFromAGiveUpUntilTheNextPart() {
+    String reads =
+        "read: 'SELECT mg FROM doses WHERE id = :entity', keys: 'SELECT id FROM doses WHERE id > :after ORDER BY id LIMIT :limit', write:";
+    Target target = connect(OWN.replace("write:", reads));
+    offer(target, write("a", 1, 0), write("b", 1, 0));
+    offer(target, givenUp("a", 2, 1), givenUp("b", 2, 1), givenUp("never", 2, 0));
+    offer(target, givenUp("a", 3, 2), write("b", 3, 2));
+
+    assertThat(target.read(List.of("a", "b", "never"), true).join())
+        .map(it -> it.hasDataToken() ? it.getDataToken() : -1)
+        .containsExactly(1L, -1L, 0L);
+  }
+
+  @Test
   void aResyncDeletesNoEntityThatReadShowsToBeGone() {
     String reads =
         "read: 'SELECT mg FROM doses WHERE id = :entity', keys: 'SELECT id FROM doses WHERE id > :after ORDER BY id LIMIT :limit', write:";
