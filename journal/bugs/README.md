@@ -678,3 +678,4 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [AB11. One statement cuts two keys to one row (open)](AB11-one-statement-cuts-two-keys-to-one-row.md)
 - [AE1. A whole second got six zeros on MariaDB](AE1-whole-second-gets-six-zeros.md)
 - [AE2. Plain schemas were ordered](AE2-plain-audit-trigger-orders-its-database.md)
+- [AE3. Others' waits for locks park a slow procedure (open)](AE3-others-lock-waits-stop-a-slow-procedure.md)

@@ -12,6 +12,6 @@
 
 **Cost.** Such a client sends each patch twice from then on.
 
-**What remains.** The patches that teach a client are still misdated. One of them ends as unknown if its answer is lost.
+**What remains.** The patches that teach a client are still misdated. One of them ends as unknown if its answer is lost. A node of 2fc462dc answers the question with `PRECONDITION_FAILED`, so in the middle of an upgrade such a client may, by reading, refuse a patch that it has not sent.
 
 **Test.** One test each in `test_outcomes.py` and `outcomes.ts`, and the case YA1.
