@@ -28,19 +28,36 @@ The tests that give a leader ten more seconds have not been run without those.
 
 ## Still weaker than before
 
-An independent review of the tests that changed with the new repairs and overrides found checks that had been lost. These two are still missing.
+An independent review of the tests that changed with the new repairs and overrides found checks that had been lost. A second review read every check that has lost lines since 2fc462dc. These are still weaker.
 
 | where | what is no longer checked |
 | --- | --- |
-| The plan `reconcile` | A leader's death during `reconcile --keep row --reason ahead`. An override now takes the entities back from their rows, so that command finds none ahead. The check needs another set-up, such as a stranger's tokens |
-| `overrides.py` | The leap of tokens before the silent database is imported |
+| The plan `reconcile` | `reconcile --keep row --reason ahead` through a leader's death, after the command itself is killed, or beside an import. An override now takes the entities back from their rows, so that command finds none ahead. The check needs another set-up, such as a stranger's tokens |
+| `overrides.py` | The leap of tokens before the silent database is imported. `LostDisksTest` and the case TA5 still check that |
+| `ConflictTest` | An update that looks like an outage now holds up an ordered database for ten seconds, by design. The test allows twenty, so nothing checks that bound |
+| `EventRepairTest` | A decision's value may be written twice, where once was demanded |
+| The promises | The wait for a database after a reboot now needs one that is not paused and has a mark, and may take 15 s. That is the cost of the fix of DC2. P92 had lost its histories that need a retry or deferral, and has them back |
 
 The others are back, in the form that today's rules allow.
 
 | where | what is checked again |
 | --- | --- |
-| The simulator's `Deliveries` | `decision` and `may_be_repeat` are set exactly for their causes, and `also_restores` only after a repair has asked for it. `fence_went_back` is never set, since no simulated fence goes back without its data. A part that is passed over has its predecessor |
+| The simulator's `Deliveries` | `decision` and `may_be_repeat` are set only for their causes, and `also_restores` only after a repair has asked for it. `fence_went_back` is never set, since no simulated fence goes back without its data. A part that is passed over has its predecessor |
 | `EventRepairTest` | No void part is written in any manner, exactly the passed parts are listed, and keeping the part beside large events loses nothing |
 | `ChangedRowTest` | A digest that is renewed over a `NULL` column does not call it written, unless the part agrees. An event that knows its part now waits for such a column, so a give-up and an event without its part renew the digest |
 | `ResyncTest` | A decision for the row takes effect during a pause, after a lost fence. Queued updates no longer arrive in a pause, so their rows are still checked after it |
 | `ResyncPlanTest` | Where `write` and `restore` differ, a resync restores no queued part. It no longer leaves such an entity to an operator, since the courier runs both |
+
+The second review found `IntactRowTest`, `PairTest`, `WaitingTest`, `TiedTable`, `LoneShard`, `EventStatementsTest` and the case A8 as strict as they were, or as strict about a new rule.
+
+## Cases that could no longer reach their checks
+
+A run of the cases found five that said `unclear`. An independent check confirmed that the first four are as strict as they were, and that CO5 still shows its bug at 2fc462dc. F1 got the same change as E14 afterwards.
+
+| case | change |
+| --- | --- |
+| CO5 | It cuts whichever node leads, and no longer waits for the first replica |
+| E14, ST3, F1 | They give `--empty` for stores that never run, as the fix of DC16 demands |
+| TB11 | It goes on when a command outlasts its thirty `ALTER`s |
+
+The check of the promises took a record without its unknown parts for a wrong one, which broke the plan `override`. It now leaves those parts out, and still judges whether they may be unknown. The same check confirmed that.
