@@ -95,6 +95,9 @@ record RepairPlan(Pair pair, NextUpdate next, Database database, CompareRequest 
   private Repair setting(ByteString state, long token, Optional<Resumption> note, Passed passed) {
     boolean isQueued = note.isEmpty() && next.update().isPresent();
     Write.Builder write = tokenOnly(token);
+    if (isQueued) {
+      next.update().map(QueueEntry::key).ifPresent(write::setKey);
+    }
     boolean bringsValue = isQueued || !lacksOnlyEvents(state, token);
     if (bringsValue) {
       write.setKind(Write.Kind.RESTORE).clearRepair().setValue(state);

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.core.base.Settings;
+import io.fencepost.core.request.KeyTraces;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.HeldRow.Since;
+import io.fencepost.protocol.KeyTrace;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Resumption;
@@ -162,6 +165,20 @@ class ResyncPlanTest {
     assertThat(new RepairPlan(pair(), next, database.build(), word.build()).deciding().losses())
         .extracting(Loss::getThrough, Loss::getUnsure)
         .containsExactly(tuple(10L, false), tuple(6L, true));
+  }
+
+  @Test
+  void aRepairThatWritesAQueuedPartBringsItsKey() {
+    KeyTrace key = new KeyTraces(Settings.DEFAULTS.idempotencyKeyMillis()).ofAnyKey("a");
+    row.setToken(5);
+    queue(
+        new QueueEntry(1, "a", 6, 5, false, 0, 0, QUEUED, null, List.of(), false, key), List.of());
+
+    Repair repair = new RepairPlan(pair(), next, database.build(), word.build()).deciding();
+
+    assertThat(repair.write().orElseThrow())
+        .extracting(Write::getToken, Write::getKey)
+        .containsExactly(6L, key);
   }
 
   private void queueAnEventAndAPart(@Nullable ByteString replaces) {

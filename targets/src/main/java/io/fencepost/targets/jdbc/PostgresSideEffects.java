@@ -73,7 +73,8 @@ final class PostgresSideEffects implements SideEffects {
    */
   private static final String MET_VERSIONING =
       """
-      SELECT tgrelid FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled <> 'D'
+      SELECT tgrelid, (SELECT prosrc ~* $$\\m(conflict|where|perform|call|execute)\\M$$ FROM pg_proc WHERE oid = tgfoid)
+      FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled <> 'D'
         AND tgrelid = ANY (ARRAY(SELECT relation FROM pg_locks
           WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'))
         AND (SELECT probin ~ 'temporal_tables|periods' OR code ~* $$\\m(xmin\\M|txid_current|pg_current_xact_id)$$
@@ -188,7 +189,8 @@ final class PostgresSideEffects implements SideEffects {
   private void requireNoVersioningBut(Set<Long> harmless) {
     Step.RowVisitor refuse =
         row -> {
-          if (!harmless.contains(row.getLong(1))) {
+          boolean mayMeetOtherRows = row.getBoolean(2);
+          if (mayMeetOtherRows || !harmless.contains(row.getLong(1))) {
             throw new Entangled(Entangled.By.VERSION);
           }
         };

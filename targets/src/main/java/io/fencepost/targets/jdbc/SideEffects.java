@@ -36,7 +36,8 @@ interface SideEffects {
 
   /**
    * Queues writes in which Fencepost writes no row of that table twice, and then that check. It
-   * passes over that table unless something else has written it too.
+   * passes over that table's triggers, unless they may meet other rows or something else has
+   * written it too.
    */
   default void writeOnce(String table, Sql.Action writing, LongSupplier rowsWritten)
       throws SQLException {

@@ -190,6 +190,20 @@ class SharedTransactionTest extends OnEachServer {
         .containsExactly("none", "a");
   }
 
+  @Test
+  void soDoesAnotherTablesRowThatTheMappedTablesTriggerChanges() {
+    server.execute(
+        "CREATE TABLE t (id text PRIMARY KEY, v int)",
+        "CREATE TABLE history (since timestamptz PRIMARY KEY, patient text)",
+        "CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO history VALUES (now(), NEW.id) ON CONFLICT (since) DO UPDATE SET patient = excluded.patient; RETURN NEW; END $$",
+        "CREATE TRIGGER keep BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION keep()");
+
+    offer(connect(MAPPED), write("a", 1, 0), write("b", 2, 0));
+
+    assertThat(server.query("SELECT patient FROM history ORDER BY since"))
+        .containsExactly("a", "b");
+  }
+
   private void assertEveryVersionIsKept(String when, String isEarlier) {
     server.execute(
         "CREATE TABLE t (id text PRIMARY KEY, v int, since timestamptz DEFAULT now())",
