@@ -679,5 +679,5 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [AE1. A whole second got six zeros on MariaDB](AE1-whole-second-gets-six-zeros.md)
 - [AE2. Plain schemas were ordered](AE2-plain-audit-trigger-orders-its-database.md)
 - [AE3. Others' waits for locks park a slow procedure (open)](AE3-others-lock-waits-stop-a-slow-procedure.md)
-- [AF1. A repair wrote a part without its key](AF1-repair-writes-a-part-without-its-key.md)
-- [AF2. A mapped table's trigger lost versions of a shared row](AF2-trigger-keeps-the-history-of-a-shared-row.md)
+- [AF1. A repair wrote a part without its key](AF1-key-runs-again-after-a-reconciled-conflict.md)
+- [AF2. A mapped table's trigger lost versions of a shared row](AF2-mapped-tables-trigger-loses-a-shared-history.md)

@@ -73,7 +73,7 @@ final class PostgresSideEffects implements SideEffects {
    */
   private static final String MET_VERSIONING =
       """
-      SELECT tgrelid, (SELECT prosrc ~* $$\\m(conflict|where|perform|call|execute)\\M$$ FROM pg_proc WHERE oid = tgfoid)
+      SELECT tgrelid, (SELECT prosrc ~* $$\\m(conflict|merge|where|perform|call|execute)\\M$$ FROM pg_proc WHERE oid = tgfoid)
       FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled <> 'D'
         AND tgrelid = ANY (ARRAY(SELECT relation FROM pg_locks
           WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'))
