@@ -8,6 +8,8 @@
 
 **Fix.** A parameter counts only if nothing lies between it and the call but brackets and functions that pass a time on. Otherwise the call is sent as it was written.
 
-**What remains.** Behind such a function, a fraction is spelled with six places, where a literal's has as many as it had. Behind a function that is not listed, the server chooses the places as it did before YB11. A first input of the test, `TIME(LEFT(:value.at, 16))`, showed that it then adds six zeros by itself, and was replaced.
+**What failed.** That list was too short, which is [AF4](AF4-fraction-is-lost-behind-date-add.md). A first input of the test, `TIME(LEFT(:value.at, 16))`, was replaced, since the server adds six zeros to that by itself.
+
+**What remains.** Behind a function, a fraction is spelled with six places, where a literal's has as many as it had.
 
 **Test.** Three more inputs of `aParameterMeansWhatItsLiteralMeans` in `SilentChangesTest`, and the case AE1.

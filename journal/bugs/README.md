@@ -681,3 +681,5 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [AE3. Others' waits for locks park a slow procedure (open)](AE3-others-lock-waits-stop-a-slow-procedure.md)
 - [AF1. A repair wrote a part without its key](AF1-key-runs-again-after-a-reconciled-conflict.md)
 - [AF2. A mapped table's trigger lost versions of a shared row](AF2-mapped-tables-trigger-loses-a-shared-history.md)
+- [AF3. A trigger's MERGE lost versions of a shared row](AF3-merge-in-a-trigger-loses-a-shared-history.md)
+- [AF4. Time arithmetic lost its fraction again](AF4-fraction-is-lost-behind-date-add.md)

@@ -25,10 +25,13 @@ final class MariaDbLiterals {
       Pattern.compile(
           "(?iU)(?<!(?:\\.|\\bCALL)\\s{0,99})(?<![\\w$])(JSON_\\w++|TIMESTAMP|TIME)\\s*+\\(");
 
-  /** A mere bracket, or that of a function which passes a time on. */
-  private static final Pattern KEEPER =
+  /**
+   * From a bracket to a parameter within it whose fraction is not the result's. All else counts as
+   * passing it on, since needless zeros do less harm than a lost fraction.
+   */
+  private static final Pattern DROPS_FRACTION =
       Pattern.compile(
-          "(?i)(?:(?<![\\w$]\\s{0,99})|(?<=\\b(?:CONVERT_TZ|COALESCE|IFNULL|NULLIF|IF|FROM_UNIXTIME|TIME|TIMESTAMP|CONCAT|REPLACE|TRIM)\\s{0,99}))\\((?!\\s*+SELECT\\b)");
+          "(?is)(?<=\\b(?:DATE|DATE_FORMAT|TIME_FORMAT|STR_TO_DATE|LAST_DAY|MAKEDATE|YEAR|MONTH|DAY|HOUR|MINUTE|SECOND|FLOOR)\\s{0,99})\\(|\\(\\s*+SELECT\\b.*\\bFROM\\b");
 
   private static final Pattern DATE_WITH_DOTS = Pattern.compile("^\\s*+\\d++\\.\\d++\\.\\d++");
   private static final Pattern FRACTION = Pattern.compile("\\.(\\d++)");
@@ -113,7 +116,6 @@ final class MariaDbLiterals {
         .filter(i -> call.holds(offsets[i]));
   }
 
-  /** Any other function or query between them gives its result places of its own. */
   private boolean keepsFraction(Call call, int offset) {
     for (int at = offset, depth = 0; at > call.open; at--) {
       char next = outline.charAt(at);
@@ -121,18 +123,18 @@ final class MariaDbLiterals {
         depth++;
       } else if (next == '(' && depth > 0) {
         depth--;
-      } else if (next == '(' && !opensKeeper(at)) {
+      } else if (next == '(' && dropsFraction(at, offset)) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean opensKeeper(int bracket) {
-    return KEEPER
+  private boolean dropsFraction(int bracket, int offset) {
+    return DROPS_FRACTION
         .matcher(outline)
         .useTransparentBounds(true)
-        .region(bracket, outline.length())
+        .region(bracket, offset)
         .lookingAt();
   }
 

@@ -243,6 +243,8 @@ class SilentChangesTest {
           "time /* ( */ ( :value.at )",
           "TIMESTAMP(:value.at, '1:00:00')",
           "TIMESTAMP(DATE(:value.at))",
+          "MICROSECOND(TIMESTAMP(DATE_ADD(:value.at, INTERVAL 1 HOUR)))",
+          "MICROSECOND(TIME((SELECT :value.at)))",
           "TIME(DATE_FORMAT(:value.at, '%H:%i'))",
           "TIME((SELECT CAST('10:00' AS TIME) FROM DUAL WHERE :value.at > ''))",
           "MICROSECOND(TIME(TIMESTAMP(COALESCE(:value.at, '2020-01-01'))))",
