@@ -65,6 +65,8 @@ class Tables(Drill):
             self.save(e, increment(name, id="ours"))
         deletion = lambda: json.dumps({"token": self.insist(path(inserted, "/lock"), "POST", "{}")["token"], "parts": {name: None}})
         need("a deletion is saved", lambda: "version" in self.insist(path(inserted, "/commit"), "POST", deletion(), good=(200, 409)), 45)  # a grant may end early
+        question = json.dumps({"version": self.read(inserted)[0], "wait_for": [name], "wait_ms": 2000})  # a row that has yet to come is absent too
+        need("the deletion has arrived", lambda: self.insist(path(inserted, "/await"), "POST", question)["deliveries"][0]["state"] == "applied", 45)
         rows = lambda: {e: part[1] for e, part in self.server(name).table(name).items() if e in keys}
         need("the rows have arrived", lambda: rows() == {changed: 1, deleted: 1})
         self.change(name, changed)
