@@ -61,3 +61,7 @@ A run of the cases found five that said `unclear`. An independent check confirme
 | TB11 | It goes on when a command outlasts its thirty `ALTER`s |
 
 The check of the promises took a record without its unknown parts for a wrong one, which broke the plan `override`. It now leaves those parts out, and still judges whether they may be unknown. The same check confirmed that.
+
+The plan `strangers` took an absent row for a delivered deletion, and under load inserted that row before the entity's first update had arrived. That is by reading. It now waits until the deletion is applied, and its checks are the same. Nobody else has reviewed this.
+
+The plan `keys` broke its limit of 2 s beside four other plans, and also alone on four cores with the product of `924eb04a`. It was clean on twelve cores, unchanged. Why an ordered database falls behind at some 30 updates a second under overload was not shown. One guess is that a batch which takes over a second makes the next one search the catalogue again.
