@@ -10,4 +10,4 @@
 
 **Cost.** A wait that was refused may hear of its delivery a few seconds late.
 
-**Test.** `ManyWaitsTest.aWaitThatHasNoRoomIsRefusedWithoutARoundOrARead`, `DepartmentCallsTest.ofManyWaitsThatAreTurnedAwayOnlyAFewAskAgainUntilThereIsRoom`, and the case ST5, which needs eight cores.
+**Test.** `ManyWaitsTest.aWaitThatHasNoRoomIsRefusedWithoutARoundOrARead`, `DepartmentCallsTest.ofManyWaitsThatAreTurnedAwayOnlyAFewAskAgainUntilThereIsRoom`, and the case ST5. That passed once on 32 cores, and once in four runs on 16. The other three, and three on eight cores, could not carry its load even before the outage, and so could not tell.
