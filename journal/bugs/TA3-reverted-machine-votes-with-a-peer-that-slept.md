@@ -6,8 +6,8 @@
 
 **Cause.** The sleeper had heard no later echo, and neither node doubted its disk, so nobody asked the database.
 
-**Fix.** A replica that was stopped, frozen or leaderless for over 2 s, or whose wall clock leapt, reads the marks before it votes or stands (`Absence`). It helps no log that is behind a mark. Holding back only the new reign's answers would not do, since the election itself overwrites the lost entry. The new engine does not have this rule yet.
+**Fix.** A replica that was stopped, frozen or leaderless for over 2 s, or whose wall clock leapt, reads the marks before it votes or stands (`Comeback`). It helps no log that is behind a mark. Holding back only the new reign's answers would not do, since the election itself overwrites the lost entry. A leader does not step down for its own pause, so it holds its proposals and confirmations until it has looked. A replica looks again when a majority comes back within reach, since its cut may have hidden the databases too.
 
 **Cost.** Such a vote waits 2 s for a database that hangs. A usual change of leader waits for none.
 
-**Test.** `NotedRestartTest.replicasThatWereAwayElectNobodyWhoLacksWhatADatabaseHasSeen`, `AbsenceTest`, and the case TA3.
+**Test.** `ComebackTest`, `InterruptionsTest`, `EngineTest.replicasThatTheirNotesVouchForHeedTheMarksTooAndRecallTheirClock`, and the case TA3.

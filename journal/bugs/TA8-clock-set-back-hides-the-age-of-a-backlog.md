@@ -6,7 +6,7 @@
 
 **Cause.** A process that had known no leader took the gap from the wall clocks.
 
-**Fix.** Each replica notes how the wall clock stood to the monotonic one when its log last grew (`ClockNote`). The next process of that boot times the gap by the monotonic clock. Across a reboot only wall clocks exist. The new engine does not keep this note yet.
+**Fix.** Each replica notes how the wall clock stood to the monotonic one when its log last grew (`ClockNote`). The next process of that boot times the gap by the monotonic clock. Across a reboot only wall clocks exist.
 
 **Cost.** One more note for each replica.
 

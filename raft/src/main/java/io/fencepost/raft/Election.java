@@ -18,6 +18,7 @@ final class Election {
 
   private final Store store;
   private final Guard guard;
+  private final Comeback comeback;
   private final Patience patience;
   private final Timer timer = new Timer();
   private final Timer repeat = new Timer();
@@ -28,9 +29,10 @@ final class Election {
   /** Its leader is gone, and it gives those before it in the succession their chance. */
   private boolean waitsInLine;
 
-  Election(Store store, Guard guard, Patience patience) {
+  Election(Store store, Guard guard, Comeback comeback, Patience patience) {
     this.store = store;
     this.guard = guard;
+    this.comeback = comeback;
     this.patience = patience;
   }
 
@@ -149,11 +151,13 @@ final class Election {
   }
 
   boolean mayStand() {
-    return store.members().isVoter(store.self) && guard.accepts(store.last());
+    return store.members().isVoter(store.self)
+        && guard.accepts(store.last())
+        && comeback.letsStand();
   }
 
   private boolean mayElect(Position last) {
-    return !last.isBehind(store.last()) && guard.accepts(last);
+    return !last.isBehind(store.last()) && guard.accepts(last) && comeback.letsVoteFor(last);
   }
 
   private List<NodeId> otherVoters() {

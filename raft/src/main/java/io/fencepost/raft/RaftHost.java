@@ -55,6 +55,22 @@ public interface RaftHost {
   void readMarks();
 
   /**
+   * Rises whenever the process has stood still for long or its wall clock has leapt, even if that
+   * ended just now.
+   */
+  long interruptions();
+
+  /** From now on, {@link #glanceAt} goes only by what the databases are asked after this call. */
+  void glanceAtMarks();
+
+  /**
+   * Holds a log that ends there against the marks. Silent databases hold that up only briefly.
+   *
+   * @param isBest no log of a majority goes further, so operators must hear if it fails
+   */
+  Glance glanceAt(Position last, boolean isBest);
+
+  /**
    * Copies that snapshot's files from the peer, syncs them, and calls {@link
    * RaftReplica#fetchEnded}, whether that worked or not.
    */

@@ -38,8 +38,17 @@ import org.jspecify.annotations.Nullable;
  * Election}, {@link Follower} and {@link Leader}.
  */
 public final class RaftReplica {
+  /** A group in this term is new, so none of its replicas has been away. */
+  private static final long FOUNDING_TERM = 1;
+
+  /** Says whether the leader took it. */
+  private interface Request {
+    boolean apply(Leader leader);
+  }
+
   private final Store store;
   private final Guard guard;
+  private final Comeback comeback;
   private final Election election;
   private final Follower follower;
   private final Replay replay;
@@ -61,7 +70,8 @@ public final class RaftReplica {
     store = new Store(self, stored, settings, host);
     patience = new Patience(host);
     guard = new Guard(store);
-    election = new Election(store, guard, patience);
+    comeback = new Comeback(store);
+    election = new Election(store, guard, comeback, patience);
     follower = new Follower(store, guard);
     replay = new Replay(store);
     absences = new Absences(store);
@@ -75,6 +85,9 @@ public final class RaftReplica {
     } else {
       guard.distrust();
     }
+    if (role != Role.FOLLOWER || store.term() > FOUNDING_TERM) {
+      comeback.begin();
+    }
   }
 
   // The state machine's side.
@@ -85,7 +98,7 @@ public final class RaftReplica {
    */
   public boolean propose(long term, ByteString command) {
     checkArgument(!command.isEmpty(), "a command cannot be empty");
-    return leader != null && term == store.term() && leader.propose(command);
+    return lead(term, it -> it.propose(command));
   }
 
   /**
@@ -93,7 +106,18 @@ public final class RaftReplica {
    * reign ends first. Returns false if it has ended already.
    */
   public boolean confirm(long term, Runnable confirmed) {
-    return leader != null && term == store.term() && leader.confirm(confirmed);
+    return lead(term, it -> it.confirm(confirmed));
+  }
+
+  private boolean lead(long term, Request request) {
+    Leader present = leader;
+    if (present == null || term != store.term() || !present.isServing()) {
+      return false;
+    } else if (comeback.lasts()) {
+      comeback.hold(() -> request.apply(present));
+      return true;
+    }
+    return request.apply(present);
   }
 
   /** Hands committed entries to the host, and returns whether more could follow at once. */
@@ -158,6 +182,7 @@ public final class RaftReplica {
       guard.answer(from, question);
     } else if (message instanceof Answer answer) {
       guard.hear(from, answer);
+      comeback.hear(from, answer.last());
     } else if (takesPart()) {
       // Rule absent_confirms_nothing: nor does it vote or acknowledge.
       stepInTerm(from, (Message.InTerm) message);
@@ -170,6 +195,7 @@ public final class RaftReplica {
     if (role != Role.REMOVED) {
       tickGuard(nowNanos);
     }
+    tickComeback(nowNanos);
     tickElection(nowNanos);
     absences.tick(nowNanos, leader != null);
     if (leader != null && !leader.tick(nowNanos)) {
@@ -181,6 +207,7 @@ public final class RaftReplica {
     long wanted = replay.wantedIndex();
     store.entries.release(Math.min(needed, wanted), wanted, store.syncedTicket());
     long nanos = Math.min(guard.nanosLeft(nowNanos), election.nanosLeft(nowNanos));
+    nanos = Math.min(nanos, comeback.nanosLeft(nowNanos));
     return leader == null ? nanos : Math.min(nanos, leader.nanosLeft(nowNanos));
   }
 
@@ -211,6 +238,7 @@ public final class RaftReplica {
   /** To be called when {@link RaftHost#isAlive} changes, and for each new connection. */
   public void peerChanged(NodeId peer) {
     guard.peerChanged(peer);
+    comeback.peerChanged();
     absences.peerChanged();
     if (leader != null) {
       leader.nudge(peer);
@@ -447,6 +475,14 @@ public final class RaftReplica {
     }
   }
 
+  private void tickComeback(long nowNanos) {
+    if (!takesPart()) {
+      comeback.rest();
+    } else if (!comeback.tick(nowNanos, hasLeader()) && leader != null) {
+      become(Role.FOLLOWER);
+    }
+  }
+
   private void tickElection(long nowNanos) {
     if (role == Role.CANDIDATE && election.isWon()) {
       become(Role.LEADER);
@@ -512,6 +548,7 @@ public final class RaftReplica {
   private void recover() {
     become(Role.RECOVERING);
     guard.distrust();
+    comeback.begin();
   }
 
   private void become(Role next) {
@@ -519,6 +556,7 @@ public final class RaftReplica {
     role = next;
     leader = null;
     followed = null;
+    comeback.dropHeld();
     if (served) {
       store.host.stoppedLeading();
     }

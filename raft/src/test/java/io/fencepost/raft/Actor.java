@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link Stage}: a production replica, with its disk and state machine in lists. */
 final class Actor implements RaftHost {
+  /** How long a glance waits for databases that do not answer. */
+  static final long GLANCE_MILLIS = 50;
+
   final NodeId id;
   final List<String> replayed = new ArrayList<>();
   final List<Snapshot> fetches = new ArrayList<>();
@@ -28,9 +31,11 @@ final class Actor implements RaftHost {
   /** What its databases say. Null while none answers. */
   @Nullable Position mark = Position.NONE;
 
+  long interruptions;
   boolean diskStalls;
   boolean fetchesStall;
   boolean linksAreFull;
+  boolean showsLoss;
   long roundNanos;
   long ledTerm;
   long nanosToNextTick;
@@ -41,6 +46,7 @@ final class Actor implements RaftHost {
   private List<LogRecord> records = new ArrayList<>();
   private int synced;
   private boolean wantsMarks;
+  private long glanceEndsNanos;
 
   Actor(Stage stage, NodeId id, ReplicaState state, Start start) {
     this.stage = stage;
@@ -225,6 +231,25 @@ final class Actor implements RaftHost {
   public void readMarks() {
     wantsMarks = true;
     due.add(() -> {});
+  }
+
+  @Override
+  public long interruptions() {
+    return interruptions;
+  }
+
+  @Override
+  public void glanceAtMarks() {
+    glanceEndsNanos = stage.nowNanos() + GLANCE_MILLIS * Stage.MILLISECOND;
+  }
+
+  @Override
+  public Glance glanceAt(Position last, boolean isBest) {
+    if (mark == null) {
+      return stage.nowNanos() < glanceEndsNanos ? Glance.UNFINISHED : Glance.PASSES;
+    }
+    showsLoss |= isBest && last.isBehind(mark);
+    return last.isBehind(mark) ? Glance.FAILS : Glance.PASSES;
   }
 
   @Override

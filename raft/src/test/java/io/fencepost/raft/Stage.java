@@ -167,6 +167,10 @@ final class Stage {
     return actor.role() == Role.LEADER;
   }
 
+  long nowNanos() {
+    return nowNanos;
+  }
+
   void pass(long millis) {
     settle();
     for (long passed = 0; passed < millis; passed += 10) {

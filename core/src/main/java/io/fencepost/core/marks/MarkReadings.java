@@ -53,10 +53,15 @@ public final class MarkReadings {
   private final Map<Integer, Reading> latest = new HashMap<>();
   private final Map<Integer, Reading> latestAnswer = new HashMap<>();
 
-  /** Says whether it is time to read that database. If so, {@link #ended} must follow. */
-  public boolean begin(Database database, long nowNanos) {
+  /**
+   * Says whether it is time to read that database, for one who has doubted since then. If so,
+   * {@link #ended} must follow.
+   */
+  public boolean begin(Database database, long sinceNanos, long nowNanos) {
     Reading last = latest.get(database.getId());
-    return (last == null || nowNanos - last.endedNanos() >= REREAD_NANOS)
+    return (last == null
+            || last.beganNanos() - sinceNanos < 0
+            || nowNanos - last.endedNanos() >= REREAD_NANOS)
         && underWaySince.putIfAbsent(database.getId(), nowNanos) == null;
   }
 

@@ -78,7 +78,7 @@ class MarkReadingsTest {
 
   @Test
   void oneThatIsSlowIsWaitedForButNotForEver() {
-    assertThat(readings.begin(LAB, nowNanos)).isTrue();
+    assertThat(readings.begin(LAB, 0, nowNanos)).isTrue();
     nowNanos += 3 * SECOND;
     answer(RECORDS);
     fail(RECORDS);
@@ -89,7 +89,7 @@ class MarkReadingsTest {
     nowNanos += SECOND;
 
     assertThat(objection(1, 1)).isEmpty();
-    assertThat(readings.begin(LAB, nowNanos)).as("Whether it is asked twice at once").isFalse();
+    assertThat(readings.begin(LAB, 0, nowNanos)).as("Whether it is asked twice at once").isFalse();
   }
 
   @Test
@@ -158,7 +158,7 @@ class MarkReadingsTest {
 
   private void read(Database database, Optional<List<ShardMark>> marks) {
     nowNanos += SECOND / 2;
-    assertThat(readings.begin(database, nowNanos)).isTrue();
+    assertThat(readings.begin(database, 0, nowNanos)).isTrue();
     readings.ended(database, marks, nowNanos);
   }
 

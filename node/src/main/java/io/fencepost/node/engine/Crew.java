@@ -29,6 +29,8 @@ final class Crew {
   private final Duty wakeWriter;
   private final Duty pulse;
   private final long cacheBytes;
+  private final Interruptions interruptions =
+      new Interruptions(System.nanoTime(), System.currentTimeMillis());
   private long cachedBytes;
   private volatile boolean awaitsSync;
   private volatile long pulseNanos = System.nanoTime();
@@ -86,6 +88,10 @@ final class Crew {
     return System.nanoTime() - pulseNanos < FREEZE_NANOS && nanos - thawedNanos >= 0;
   }
 
+  long interruptions() {
+    return interruptions.until(System.nanoTime(), System.currentTimeMillis());
+  }
+
   private void hearSyncs() {
     long ticket = disk.syncedTicket();
     for (ReplicaHost host : List.copyOf(unsynced)) {
@@ -102,6 +108,7 @@ final class Crew {
       thawedNanos = nowNanos;
     }
     pulseNanos = nowNanos;
+    interruptions();
     pulse.wakeIn(hosts.isEmpty() ? Long.MAX_VALUE : PULSE_NANOS);
   }
 }

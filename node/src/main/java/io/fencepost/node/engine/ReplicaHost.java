@@ -12,9 +12,11 @@ import io.fencepost.node.loop.Stage;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.raft.Entry;
 import io.fencepost.raft.Envelope;
+import io.fencepost.raft.Glance;
 import io.fencepost.raft.LogRecord;
 import io.fencepost.raft.NodeId;
 import io.fencepost.raft.Note;
+import io.fencepost.raft.Position;
 import io.fencepost.raft.RaftHost;
 import io.fencepost.raft.RaftReplica;
 import io.fencepost.raft.ReplicaState;
@@ -59,6 +61,7 @@ final class ReplicaHost implements RaftHost {
   private final FailureLatch latch;
   private final HostedLog log;
   private final MarkWait marks;
+  private final ClockNote clock;
   private final Duty ticking;
   private long storedTicket;
 
@@ -84,6 +87,7 @@ final class ReplicaHost implements RaftHost {
     saver = new SnapshotSaver(this);
     fetcher = new SnapshotFetcher(this);
     marks = new MarkWait(this);
+    clock = new ClockNote(node.disk().notes(), group, history());
     silences = new Silences(this::isAlive);
     waitsUpToTicket = start == Start.GUARDED ? Long.MAX_VALUE : -1;
     replica = new RaftReplica(node.self(), stored, start, node.settings(), this);
@@ -172,6 +176,7 @@ final class ReplicaHost implements RaftHost {
   /** For a host that has no listener. The listener's state must be empty. */
   void attach(LogListener listener) {
     listener.opened(log);
+    clock.recallTo(listener);
     // Even a stopped one takes it, and tells it when it is replaced.
     Runnable attaching =
         () -> {
@@ -219,6 +224,7 @@ final class ReplicaHost implements RaftHost {
     crew.add(this);
     if (listener != null) {
       listener.opened(log);
+      clock.recallTo(listener);
       feed.attach(listener, snapshotIndex());
     }
     files.measure(snapshotIndex());
@@ -343,6 +349,8 @@ final class ReplicaHost implements RaftHost {
   public long store(LogRecord record) {
     if (record instanceof ReplicaState next) {
       state = next;
+    } else if (record instanceof Entry entry && !entry.command().isEmpty()) {
+      clock.logGrew(entry.term());
     }
     storedTicket = crew.store(this, record);
     return storedTicket;
@@ -374,6 +382,21 @@ final class ReplicaHost implements RaftHost {
   @Override
   public void readMarks() {
     marks.begin();
+  }
+
+  @Override
+  public long interruptions() {
+    return crew.interruptions();
+  }
+
+  @Override
+  public void glanceAtMarks() {
+    marks.beginGlance();
+  }
+
+  @Override
+  public Glance glanceAt(Position last, boolean isBest) {
+    return marks.glanceAt(last, isBest);
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.LineageImage;
 import io.fencepost.protocol.MarksReport;
+import io.fencepost.raft.Glance;
 import io.fencepost.raft.Position;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -90,15 +91,19 @@ final class MarkCheck {
     return objection.isEmpty();
   }
 
-  /** Whether a replica that was away until then may vote for that log. It never waits. */
-  synchronized boolean allowsVote(Position log, boolean bestOfTwo, long backSinceNanos) {
+  /** For a replica that was away until then. It never waits. */
+  synchronized Glance glanceAt(Position log, boolean isBest, long backSinceNanos) {
     Optional<MarksReport> found =
         survey.objectionToVote(question(log.term(), log.index(), backSinceNanos), databases);
-    if (bestOfTwo) {
-      refusedVote = found.filter(it -> !it.getUnreachedIn().isEmpty());
+    Optional<MarksReport> unreached = found.filter(it -> !it.getUnreachedIn().isEmpty());
+    if (isBest || found.isEmpty()) {
+      refusedVote = unreached;
       votedNanos = System.nanoTime();
     }
-    return found.isEmpty();
+    if (found.isEmpty()) {
+      return Glance.PASSES;
+    }
+    return unreached.isPresent() ? Glance.FAILS : Glance.UNFINISHED;
   }
 
   synchronized Position furthest() {

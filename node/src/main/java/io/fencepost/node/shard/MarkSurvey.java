@@ -27,7 +27,7 @@ final class MarkSurvey {
 
   /** It never waits, and so must be asked again until it is empty. */
   Optional<MarksReport> objection(MarkReadings.Question question, List<Database> listed) {
-    listed.stream().filter(this::begin).forEach(this::read);
+    listed.stream().filter(it -> begin(it, question)).forEach(this::read);
     synchronized (this) {
       return readings.objection(question, listed, System.nanoTime());
     }
@@ -35,7 +35,7 @@ final class MarkSurvey {
 
   /** Likewise. */
   Optional<MarksReport> objectionToVote(MarkReadings.Question question, List<Database> listed) {
-    listed.stream().filter(this::begin).forEach(this::read);
+    listed.stream().filter(it -> begin(it, question)).forEach(this::read);
     synchronized (this) {
       return readings.objectionToVote(question, listed, System.nanoTime());
     }
@@ -48,8 +48,8 @@ final class MarkSurvey {
         .orElse(Position.NONE);
   }
 
-  private synchronized boolean begin(Database database) {
-    return readings.begin(database, System.nanoTime());
+  private synchronized boolean begin(Database database, MarkReadings.Question question) {
+    return readings.begin(database, question.sinceNanos(), System.nanoTime());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failure is noted as such.

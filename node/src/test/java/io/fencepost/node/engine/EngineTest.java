@@ -69,6 +69,30 @@ class EngineTest {
   }
 
   @Test
+  void replicasThatTheirNotesVouchForHeedTheMarksTooAndRecallTheirClock() throws IOException {
+    found("a", "b", "c");
+    nodes.stop("a", "b", "c");
+    for (String node : List.of("a", "b", "c")) {
+      Files.createDirectories(nodes.notesOf(node));
+      nodes.start(node);
+    }
+    nodes.commit("two");
+    List.of("a", "b", "c").forEach(node -> nodes.awaitWords(node, "one", "two"));
+    long term = nodes.hostOn("a").status().last().term();
+    nodes.stop("a", "b", "c");
+
+    List<Words> states = List.of(new Words(), new Words());
+    states.forEach(it -> it.mark = new Position(99, 1));
+    nodes.start("a", states.get(0), false);
+    nodes.start("b", states.get(1), false);
+    eventually().until(() -> states.stream().allMatch(it -> it.askedForMarks.get() > 20));
+    assertThat(states).allMatch(it -> it.log.leader().isEmpty() && it.recalledTerm == term);
+
+    states.forEach(it -> it.mark = Position.NONE);
+    nodes.commit("three");
+  }
+
+  @Test
   void aDiskFromBeforeTheFoundingHelpsToElectNobody() throws IOException {
     found("a", "b", "c");
     String leader = nodes.leader();

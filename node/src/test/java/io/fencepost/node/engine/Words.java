@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.raft.Glance;
 import io.fencepost.raft.Position;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -36,6 +37,7 @@ final class Words implements LogListener {
   volatile boolean diskIsFull;
   volatile boolean readyToLead;
   volatile long ledTerm;
+  volatile long recalledTerm;
   volatile boolean removed;
 
   @Override
@@ -103,6 +105,16 @@ final class Words implements LogListener {
   public boolean databasesAllow(long logTerm, long logIndex) {
     askedForMarks.incrementAndGet();
     return !new Position(logTerm, logIndex).isBehind(mark);
+  }
+
+  @Override
+  public Glance glanceAt(Position end, boolean isBest, long backSinceNanos) {
+    return databasesAllow(end.term(), end.index()) ? Glance.PASSES : Glance.FAILS;
+  }
+
+  @Override
+  public void recallClock(long term, long wallAheadMillis) {
+    recalledTerm = term;
   }
 
   @Override

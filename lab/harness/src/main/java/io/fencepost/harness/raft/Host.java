@@ -3,6 +3,7 @@ package io.fencepost.harness.raft;
 import io.fencepost.harness.timeline.Timeline;
 import io.fencepost.raft.Entry;
 import io.fencepost.raft.Envelope;
+import io.fencepost.raft.Glance;
 import io.fencepost.raft.LogRecord;
 import io.fencepost.raft.Message;
 import io.fencepost.raft.NodeId;
@@ -35,6 +36,7 @@ public final class Host implements RaftHost {
   private Role role = Role.RECOVERING;
   private long ledTerm;
   private long tickDueMicros = NEVER;
+  private long glanceEndsMicros;
   private boolean closed;
   private boolean sound;
 
@@ -240,6 +242,28 @@ public final class Host implements RaftHost {
     timeline.saw(RaftSighting.MARKS_READ);
     Position mark = history.mark;
     later(timeline.delay(5 * Timeline.MILLISECOND), () -> replica.marked(mark));
+  }
+
+  @Override
+  public long interruptions() {
+    return machine.pauses;
+  }
+
+  @Override
+  public void glanceAtMarks() {
+    long micros = site.conditions.hasMarks() ? timeline.delay(5 * Timeline.MILLISECOND) : 0;
+    glanceEndsMicros = timeline.nowMicros() + micros;
+  }
+
+  @Override
+  public Glance glanceAt(Position end, boolean isBest) {
+    if (timeline.nowMicros() < glanceEndsMicros) {
+      return Glance.UNFINISHED;
+    } else if (end.isBehind(history.mark)) {
+      timeline.saw(RaftSighting.LOG_BEHIND_A_MARK);
+      return Glance.FAILS;
+    }
+    return Glance.PASSES;
   }
 
   @Override

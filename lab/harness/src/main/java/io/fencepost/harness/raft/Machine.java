@@ -43,6 +43,9 @@ public final class Machine {
   /** While it is down: whether it will find that data is missing. */
   boolean hasLostData;
 
+  /** How often its process has been paused. */
+  long pauses;
+
   private final Timeline timeline;
   private final double clockSpeed;
   private final Map<Integer, KeptNote> notes = new HashMap<>();
@@ -145,6 +148,7 @@ public final class Machine {
 
   public void pause(long micros) {
     timeline.tell(() -> this + " pauses for " + micros / Timeline.MILLISECOND + " ms");
+    pauses++;
     pausedUntilMicros = Math.max(pausedUntilMicros, timeline.nowMicros() + micros);
     hosts
         .values()
