@@ -58,7 +58,8 @@ final class BackupCreateCommand implements Callable<Integer> {
       names = "--wait",
       paramLabel = "SECONDS",
       defaultValue = "60",
-      description = "How long to wait for a shard that has no leader. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How long to keep trying once a shard cannot be copied. Default: ${DEFAULT-VALUE}.")
   private int waitSeconds;
 
   @Override
@@ -66,7 +67,7 @@ final class BackupCreateCommand implements Callable<Integer> {
     checkArgument(
         everySeconds >= 1 && waitSeconds >= 0,
         "--every must be at least 1, and --wait at least 0.");
-    try (BackupWriter writer = BackupWriter.open(folder);
+    try (BackupWriter writer = BackupWriter.open(folder, BackupCreateCommand::warnOf);
         BackupRun run = new BackupRun(endpoints, writer, Duration.ofSeconds(waitSeconds))) {
       while (follow) {
         TimeUnit.NANOSECONDS.sleep(tryToTake(run, writer).toNanos());
@@ -87,6 +88,13 @@ final class BackupCreateCommand implements Callable<Integer> {
       System.err.println(TextTable.printable("A backup failed, and is tried again. " + why));
       return AFTER_A_FAILURE;
     }
+  }
+
+  private static void warnOf(String flaw) {
+    System.err.println(
+        TextTable.printable(
+            "The last backup is damaged, and is being mended: %s. Check that disk."
+                .formatted(flaw)));
   }
 
   private static void take(BackupRun run, BackupWriter writer)

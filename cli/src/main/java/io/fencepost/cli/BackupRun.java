@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.node.backup.BackupWriter;
 import io.fencepost.node.backup.Cover;
@@ -63,8 +64,7 @@ final class BackupRun implements AutoCloseable {
     final Stopwatch age = Stopwatch.createStarted();
     final Cover<ShardCopy> cover = new Cover<>();
     final AtomicLong databasesVersion = new AtomicLong();
-    volatile Stopwatch sinceProgress = Stopwatch.createStarted();
-    volatile String trouble = "";
+    final BackupTrouble trouble = new BackupTrouble(Ticker.systemTicker());
   }
 
   BackupRun(Endpoints endpoints, BackupWriter writer, Duration patience) {
@@ -82,16 +82,17 @@ final class BackupRun implements AutoCloseable {
     writer.begin(first);
     Taken taken = new Taken();
     for (copyWhatIsMissing(now, taken); !taken.cover.isWhole(); copyWhatIsMissing(now, taken)) {
-      checkState(taken.sinceProgress.elapsed().compareTo(patience) < 0, "%s", taken.trouble);
+      taken.trouble.checkShorterThan(patience);
       Thread.sleep(PAUSE_MILLIS);
       now = status.tryFetch().orElse(now);
     }
     Charter last = newestCharter(now);
+    Stopwatch sinceCopied = Stopwatch.createStarted();
     for (;
         last.getDatabasesVersion() < taken.databasesVersion.get();
         last = newestCharter(status.fetch())) {
       checkState(
-          taken.sinceProgress.elapsed().compareTo(patience) < 0,
+          sinceCopied.elapsed().compareTo(patience) < 0,
           "No node that answers has the latest list of databases.");
       Thread.sleep(PAUSE_MILLIS);
     }
@@ -126,7 +127,6 @@ final class BackupRun implements AutoCloseable {
 
   private void copyWhatIsMissing(ClusterStatus now, Taken taken)
       throws IOException, InterruptedException {
-    taken.trouble = "Some shard has no leader. See `fencepost status`.";
     List<Callable<Taken>> work = new ArrayList<>();
     answering(now).forEach(node -> work.add(() -> copyFrom(node, now, taken)));
     for (Future<Taken> done : threads.invokeAll(work)) {
@@ -152,11 +152,12 @@ final class BackupRun implements AutoCloseable {
       try {
         copy(node.address(), shard.id(), taken);
       } catch (StatusRuntimeException failed) {
-        taken.trouble = trouble + NodeLinks.explain(failed);
-        checkArgument(!NodeLinks.isRefusal(failed), "%s", taken.trouble);
+        String why = trouble + NodeLinks.explain(failed);
+        checkArgument(!NodeLinks.isRefusal(failed), "%s", why);
+        taken.trouble.note(why);
         break;
       } catch (DamagedDataException | IllegalStateException wrong) {
-        taken.trouble = trouble + wrong.getMessage();
+        taken.trouble.note(trouble + wrong.getMessage());
         break;
       }
     }
@@ -180,8 +181,11 @@ final class BackupRun implements AutoCloseable {
                         .read(part.setName(name).setOffset(offset).build())
                         .getData()));
         taken.databasesVersion.accumulateAndGet(lent.getDatabasesVersion(), Math::max);
-        taken.sinceProgress = Stopwatch.createStarted();
+        taken.trouble.shardCopied();
       }
+    } catch (RuntimeException failed) {
+      taken.trouble.copyBrokeOff();
+      throw failed;
     } finally {
       tell(
           node,

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
-import io.fencepost.node.backup.Backups;
-import io.fencepost.node.backup.Cover;
+import io.fencepost.node.backup.BestCopies;
+import io.fencepost.node.backup.BestCopies.Copy;
 import io.fencepost.node.backup.RestoreSource;
 import io.fencepost.node.backup.RestoreSource.Piece;
 import io.fencepost.node.base.DamagedDataException;
@@ -17,7 +17,6 @@ import io.fencepost.node.disk.FileDisk;
 import io.fencepost.node.disk.NodeDisk;
 import io.fencepost.node.disk.Snapshots;
 import io.fencepost.node.engine.Remains;
-import io.fencepost.node.salvage.Copies;
 import io.fencepost.node.salvage.SetAside;
 import io.fencepost.node.salvage.StoppedLog;
 import io.fencepost.protocol.Charter;
@@ -32,7 +31,6 @@ import io.fencepost.raft.log.DamagedLogException;
 import io.fencepost.raft.log.LogSettings;
 import io.fencepost.raft.log.NodeLog;
 import io.fencepost.raft.log.SegmentedLog;
-import io.fencepost.targets.rocks.PrivateFolders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,7 +38,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,8 +51,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoppedNodes implements RestoreSource {
   private static final Logger LOG = LoggerFactory.getLogger(StoppedNodes.class);
-
-  private record Copy(SalvagedCopy rank, Map<String, Path> files) {}
 
   private final Closer closer = Closer.create();
   private final List<Charter> charters = new ArrayList<>();
@@ -77,7 +72,7 @@ public final class StoppedNodes implements RestoreSource {
       for (Path folder : folders) {
         nodes.add(folder);
       }
-      nodes.chooseCopies();
+      nodes.pieces = BestCopies.among(nodes.copies, nodes.charter());
       return nodes;
     } catch (IOException | RuntimeException failed) {
       nodes.close();
@@ -117,7 +112,7 @@ public final class StoppedNodes implements RestoreSource {
         "%s is of another cluster than the first folder.",
         root);
 
-    Path scratch = PrivateFolders.create(root.resolve(Backups.FOLDER)).resolve("restoring");
+    Path scratch = shards.resolve("restoring");
     DurableFiles.deleteTree(scratch);
     closer.register(() -> DurableFiles.deleteTree(scratch));
     // Opening a log writes to it.
@@ -174,35 +169,6 @@ public final class StoppedNodes implements RestoreSource {
     int group = copy.getGroup();
     return group != copy.getSource().getGroup()
         && (log.recovered().replicas().containsKey(group) || log.recovered().isDamaged(group));
-  }
-
-  private void chooseCopies() {
-    Cover<Map<String, Path>> cover = new Cover<>();
-    copies.stream()
-        .filter(copy -> !isLeftOver(copy.rank()))
-        .sorted(Comparator.comparing(Copy::rank, Copies.WORTH))
-        .forEach(copy -> cover.put(copy.rank().getRange(), copy.files()));
-    List<String> lacking =
-        charter().getShardsList().stream()
-            .filter(shard -> !cover.covers(shard.getRange().getFrom(), shard.getRange().getUntil()))
-            .map(shard -> shard.getId() + " " + shard.getReplicasList())
-            .toList();
-    checkState(
-        lacking.isEmpty(),
-        "There is no sound copy of these shards: %s. Give --restore again, with the folder of one of the nodes of each.",
-        String.join(", ", lacking));
-    pieces = cover.pieces(Piece::new);
-  }
-
-  /** A replica that was moved away gets no updates, and may not have heard of that yet. */
-  private boolean isLeftOver(SalvagedCopy copy) {
-    return Charters.hasForgotten(charter(), copy.getGroup())
-        || charter().getShardsList().stream()
-            .filter(shard -> shard.getId() == copy.getGroup())
-            .anyMatch(
-                shard ->
-                    !shard.getReplicasList().contains(copy.getHolder())
-                        && !shard.getLearnersList().contains(copy.getHolder()));
   }
 
   private HashRange listedRangeOf(int shard) {

@@ -10,9 +10,12 @@ import io.fencepost.protocol.BackupFile;
 import io.fencepost.protocol.BackupManifest;
 import io.fencepost.protocol.ShardCopy;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -34,7 +37,34 @@ record BackupFolder(Path root) {
   static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
   static final Pattern MANIFESTS = Pattern.compile("manifest(\\.before-override-\\d+)?");
 
+  static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
   private static final int DIGEST_BYTES = 32;
+
+  static final class DamagedManifest extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    final String flaw;
+
+    private DamagedManifest(String flaw) {
+      super("The backup is damaged: %s.".formatted(flaw));
+      this.flaw = flaw;
+    }
+  }
+
+  /** It never makes the backup's own folder anew, which would then lack its lock. */
+  static void createIfMissing(Path inner) throws IOException {
+    if (!Files.isDirectory(inner)) {
+      Files.createDirectory(
+          inner,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+  }
+
+  static boolean isNamed(Path entry, Pattern names) {
+    return names.matcher(entry.getFileName().toString()).matches();
+  }
 
   Path lock() {
     return root.resolve("lock");
@@ -88,13 +118,19 @@ record BackupFolder(Path root) {
    * @throws IllegalStateException if it is damaged, or too new
    */
   static BackupManifest read(Path file) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
+    byte[] bytes;
+    try (InputStream in = Files.newInputStream(file)) {
+      try {
+        bytes = in.readAllBytes();
+      } catch (IOException badSector) {
+        throw new DamagedManifest("%s cannot be read (%s)".formatted(file, badSector));
+      }
+    }
     byte[] body = Arrays.copyOfRange(bytes, Math.min(DIGEST_BYTES, bytes.length), bytes.length);
-    checkState(
-        Arrays.equals(
-            Arrays.copyOf(bytes, DIGEST_BYTES), Hashing.sha256().hashBytes(body).asBytes()),
-        "The backup is damaged: %s fails its checksum.",
-        file);
+    if (!Arrays.equals(
+        Arrays.copyOf(bytes, DIGEST_BYTES), Hashing.sha256().hashBytes(body).asBytes())) {
+      throw new DamagedManifest(file + " fails its checksum");
+    }
     BackupManifest manifest = BackupManifest.parseFrom(body);
     checkState(
         manifest.getFormat() <= FORMAT && manifest.getCharter().getFormat() <= Formats.NEWEST,

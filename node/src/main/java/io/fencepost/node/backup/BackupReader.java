@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** One backup, whose files stay for as long as it is open, even while later ones are taken. */
@@ -86,7 +87,7 @@ public final class BackupReader implements RestoreSource {
   private void checkFiles() {
     List<String> flaws =
         BackupFolder.filesOf(manifest).toList().parallelStream()
-            .flatMap(file -> folder.flawOf(file).stream())
+            .flatMap(file -> flawOf(file).stream())
             .distinct()
             .toList();
     checkState(
@@ -94,6 +95,12 @@ public final class BackupReader implements RestoreSource {
         "The backup is damaged: %s%s.",
         String.join("; ", Iterables.limit(flaws, FLAWS_NAMED)),
         flaws.size() > FLAWS_NAMED ? "; and %d more".formatted(flaws.size() - FLAWS_NAMED) : "");
+  }
+
+  private Optional<String> flawOf(BackupFile file) {
+    Optional<String> flaw = folder.flawOf(file);
+    flaw.ifPresent(found -> FileChecks.doubt(folder.pathOf(file)));
+    return flaw;
   }
 
   /** A copy of a backup may lack the lock, and then has no writer. */

@@ -2,9 +2,8 @@ package io.fencepost.node.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static io.fencepost.node.backup.BackupFolder.isNamed;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -22,14 +21,9 @@ import io.fencepost.targets.rocks.PrivateFolders;
 import io.fencepost.targets.rocks.RocksLibrary;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.FileTime;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +31,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Writes one backup after another into a folder. Whenever it stops, the last that it finished is
@@ -48,8 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class BackupWriter implements AutoCloseable {
   private static final Pattern OWN_ENTRIES =
       Pattern.compile("lock|files|incoming|lost\\+found|" + BackupFolder.MANIFESTS);
-  private static final FileAttribute<?> OWNER_ONLY =
-      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
   /** Gives a file's next bytes. */
   public interface Source {
@@ -57,28 +50,30 @@ public final class BackupWriter implements AutoCloseable {
   }
 
   private final BackupFolder folder;
-  private final FileChannel lock;
+  private final WriterLock lock;
+  private final Manifests manifests;
+  private final FileChecks checks;
 
   /** The files that need no copy, by how their nodes list them. */
   private final Map<BackupFile, BackupFile> held = new ConcurrentHashMap<>();
-
-  /** When each file was last written, as of this process's check of it. */
-  private final Map<Path, FileTime> checked = new ConcurrentHashMap<>();
 
   /** Those of the backup that is under way. */
   private final Set<BackupFile> added = ConcurrentHashMap.newKeySet();
 
   private final LongAdder copiedBytes = new LongAdder();
 
-  private BackupWriter(BackupFolder folder, FileChannel lock) {
+  private BackupWriter(BackupFolder folder, Consumer<String> flaws) throws IOException {
     this.folder = folder;
-    this.lock = lock;
+    lock = new WriterLock(folder);
+    manifests = new Manifests(folder, flaws);
+    checks = new FileChecks(folder, System::nanoTime, flaws);
   }
 
   /**
+   * @param flaws is told, on any thread, of damage in the folder that the next backup will mend
    * @throws IllegalStateException if the folder holds other things, or has a writer already
    */
-  public static BackupWriter open(Path root) throws IOException {
+  public static BackupWriter open(Path root, Consumer<String> flaws) throws IOException {
     RocksLibrary.load();
     BackupFolder folder = new BackupFolder(root);
     DurableFolders.create(PrivateFolders.create(root));
@@ -88,28 +83,29 @@ public final class BackupWriter implements AutoCloseable {
         "%s holds other files. Give the backup a folder of its own.",
         root);
     PrivateFolders.close(root, OWN_ENTRIES.asMatchPredicate());
-    FileChannel lock = FileChannel.open(folder.lock(), Set.of(CREATE, WRITE), OWNER_ONLY);
-    if (tryLock(lock, BackupFolder.WRITING) == null) {
-      lock.close();
-      throw new IllegalStateException("Another command is writing a backup to %s.".formatted(root));
-    }
-    return new BackupWriter(folder, lock);
+    return new BackupWriter(folder, flaws);
   }
 
   /**
-   * Begins a backup of that cluster. What the last try has copied is used again.
+   * Begins a backup of that cluster. What the last try has copied is used again. It reads the files
+   * that are due for a check, so that no node need lend a shard for that long.
    *
-   * @throws IllegalArgumentException if it would replace the backup of another cluster
+   * @throws IllegalArgumentException if it would replace the backup of another cluster, or the
+   *     folder has been moved
    */
   public void begin(Charter charter) throws IOException {
+    lock.checkHeld();
+    Optional<BackupManifest> last = manifests.last();
     checkArgument(
-        last().stream().allMatch(it -> Charters.isSameFounding(it.getCharter(), charter)),
+        last.stream().allMatch(it -> Charters.isSameFounding(it.getCharter(), charter)),
         "%s holds the backup of another cluster, and was left as it is. A restored cluster counts as another. Give this one a new folder.",
         folder.root());
-    PrivateFolders.create(folder.files());
+    BackupFolder.createIfMissing(folder.files());
     DurableFiles.deleteTree(folder.incoming());
-    PrivateFolders.create(folder.incoming());
+    BackupFolder.createIfMissing(folder.incoming());
     dropUnneededFiles();
+    checks.review(
+        Stream.concat(added.stream(), last.stream().flatMap(BackupFolder::filesOf)).toList());
     added.clear();
     copiedBytes.reset();
   }
@@ -126,7 +122,7 @@ public final class BackupWriter implements AutoCloseable {
     try {
       for (BackupFile file : lent.getFilesList()) {
         BackupFile known = held.get(file);
-        if (known != null && isSound(known)) {
+        if (known != null && checks.isSound(known)) {
           copy.addFiles(known);
         } else {
           fetch(file, source, snapshot);
@@ -159,13 +155,14 @@ public final class BackupWriter implements AutoCloseable {
             .addAllShards(shards)
             .build();
     checkState(BackupFolder.isWhole(manifest), "The copies do not cover every key.");
-    Optional<BackupManifest> last = last();
+    lock.checkHeld();
+    Optional<BackupManifest> last = manifests.last();
     DurableFiles.sync(folder.files());
     // An override may have given up updates that only the last backup still has.
     if (last.isPresent()
         && Histories.lastOverride(charter) > Histories.lastOverride(last.get().getCharter())) {
       String name = "manifest.before-override-" + Histories.lastOverride(charter);
-      write(last.get(), folder.root().resolve(name));
+      manifests.write(last.get(), folder.root().resolve(name));
     } else if (last.isPresent()) {
       checkArgument(
           last.get().getCharter().getOverridesList().equals(charter.getOverridesList())
@@ -173,7 +170,7 @@ public final class BackupWriter implements AutoCloseable {
           "The cluster lacks some of what the backup in %s holds, so it runs on earlier copies of its disks. The backup was left as it is. Restore from it, or give this cluster a new folder.",
           folder.root());
     }
-    write(manifest, folder.manifest());
+    manifests.write(manifest, folder.manifest());
     added.clear();
     dropUnneededFiles();
     DurableFiles.deleteTree(folder.incoming());
@@ -190,28 +187,9 @@ public final class BackupWriter implements AutoCloseable {
     lock.close();
   }
 
-  private Optional<BackupManifest> last() throws IOException {
-    return Files.exists(folder.manifest())
-        ? Optional.of(BackupFolder.read(folder.manifest()))
-        : Optional.empty();
-  }
-
-  private boolean isSound(BackupFile file) throws IOException {
-    Path path = folder.pathOf(file);
-    if (Files.notExists(path)) {
-      return false;
-    }
-    FileTime written = Files.getLastModifiedTime(path);
-    if (!written.equals(checked.get(path)) && folder.flawOf(file).isPresent()) {
-      return false;
-    }
-    checked.put(path, written);
-    return true;
-  }
-
   private void fetch(BackupFile file, Source source, Path snapshot) throws IOException {
     checkState(Parts.isPlain(file.getName()), "It lists what is no part of a snapshot.");
-    Path path = Files.createFile(snapshot.resolve(file.getName()), OWNER_ONLY);
+    Path path = Files.createFile(snapshot.resolve(file.getName()), BackupFolder.OWNER_ONLY);
     try (OutputStream out = Files.newOutputStream(path)) {
       for (long offset = 0; offset < file.getBytes(); ) {
         ByteString part = source.read(file.getName(), offset);
@@ -223,55 +201,36 @@ public final class BackupWriter implements AutoCloseable {
         copiedBytes.add(part.size());
       }
     }
+    checkState(
+        file.getSha256().isEmpty() || file.getSha256().equals(BackupFolder.sha256Of(path)),
+        "Its file %s was damaged on the way.",
+        file.getName());
   }
 
   private BackupFile keep(BackupFile listed, Path copy) throws IOException {
     BackupFile file = listed.toBuilder().setSha256(BackupFolder.sha256Of(copy)).build();
-    if (!isSound(file)) {
+    if (!checks.isSound(file)) {
       DurableFiles.sync(copy);
-      Path path = Files.move(copy, folder.pathOf(file), ATOMIC_MOVE);
-      checked.put(path, Files.getLastModifiedTime(path));
+      Files.move(copy, folder.pathOf(file), ATOMIC_MOVE);
+      checks.noteSound(file);
     }
     held.put(listed, file);
     return file;
   }
 
-  private void write(BackupManifest manifest, Path file) throws IOException {
-    Path draft = Files.createFile(folder.incoming().resolve("manifest"), OWNER_ONLY);
-    DurableFiles.sync(Files.write(draft, BackupFolder.encode(manifest)));
-    DurableFiles.rename(draft, file);
-  }
-
   /** A reader may have an earlier manifest, so they wait for a backup after it has ended. */
   private void dropUnneededFiles() throws IOException {
     List<BackupFile> needed = new ArrayList<>(added);
-    for (Path entry : MoreFiles.listFiles(folder.root())) {
-      if (isNamed(entry, BackupFolder.MANIFESTS)) {
-        BackupFolder.filesOf(BackupFolder.read(entry)).forEach(needed::add);
-      }
-    }
+    manifests.all().stream().flatMap(BackupFolder::filesOf).forEach(needed::add);
     held.clear();
     needed.forEach(file -> held.put(file.toBuilder().clearSha256().build(), file));
     Set<Path> kept = needed.stream().map(folder::pathOf).collect(Collectors.toSet());
-    checked.keySet().retainAll(kept);
-    try (FileLock alone = tryLock(lock, BackupFolder.READING)) {
+    try (FileLock alone = lock.tryToKeepReadersOut()) {
       for (Path file : MoreFiles.listFiles(folder.files())) {
         if (alone != null && isNamed(file, BackupFolder.SHA_256) && !kept.contains(file)) {
           Files.delete(file);
         }
       }
-    }
-  }
-
-  private static boolean isNamed(Path entry, Pattern names) {
-    return names.matcher(entry.getFileName().toString()).matches();
-  }
-
-  private static @Nullable FileLock tryLock(FileChannel lock, int place) throws IOException {
-    try {
-      return lock.tryLock(place, 1, /* shared= */ false);
-    } catch (OverlappingFileLockException heldByThisProcess) {
-      return null;
     }
   }
 }

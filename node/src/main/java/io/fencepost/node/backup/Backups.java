@@ -8,14 +8,18 @@ import org.slf4j.LoggerFactory;
 
 /** A node's part in backups and restores. Any thread but a loop may call it. */
 public record Backups(Loans loans, Seeds seeds, LastBackup last) implements AutoCloseable {
-  public static final String FOLDER = "backup";
+  static final String FOLDER = "backup";
 
   private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
 
-  public static Backups in(Path dataFolder, String node) {
+  /**
+   * @param shards holds the loans too, since a hard link cannot lead to another volume
+   */
+  public static Backups in(Path dataFolder, Path shards, String node) {
     Path folder = dataFolder.resolve(FOLDER);
+    tryToDelete(folder.resolve("lent")); // Earlier versions kept them here.
     return new Backups(
-        new Loans(folder.resolve("lent"), node),
+        new Loans(shards.resolve("lent"), node),
         Seeds.in(dataFolder),
         new LastBackup(folder.resolve("last")));
   }

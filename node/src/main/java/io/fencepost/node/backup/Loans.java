@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.fencepost.node.storage.SnapshotImage;
 import io.fencepost.node.transport.Parts;
+import io.fencepost.protocol.BackupFile;
 import io.fencepost.protocol.LentShard;
 import io.fencepost.protocol.ReadLentFileRequest;
 import io.fencepost.protocol.ShardCopy;
@@ -136,12 +137,13 @@ public final class Loans implements AutoCloseable {
     for (Path file : MoreFiles.listFiles(folderOf(loan))) {
       BasicFileAttributes found = Files.readAttributes(file, BasicFileAttributes.class);
       String name = file.getFileName().toString();
-      // The small files are written anew for each snapshot.
-      Object identity =
-          name.endsWith(".sst") || name.endsWith(".blob")
-              ? found.fileKey() + " " + found.lastModifiedTime()
-              : loan;
-      copy.addFilesBuilder().setName(name).setBytes(found.size()).setOrigin(node + " " + identity);
+      BackupFile.Builder listed = copy.addFilesBuilder().setName(name).setBytes(found.size());
+      if (name.endsWith(".sst") || name.endsWith(".blob")) {
+        listed.setOrigin(node + " " + found.fileKey() + " " + found.lastModifiedTime());
+      } else {
+        // The small files are written anew for each snapshot, and hold no checksum of their own.
+        listed.setOrigin(node + " " + loan).setSha256(BackupFolder.sha256Of(file));
+      }
     }
     return lent.build();
   }

@@ -17,6 +17,7 @@ import io.fencepost.targets.rocks.DurableFolders;
 import io.fencepost.targets.rocks.PrivateFolders;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -60,10 +61,15 @@ public final class Seeds {
         .allMatch(shard -> Files.isDirectory(folderOf(charter.getFoundingId(), shard.getId())));
   }
 
-  /** Fills an empty folder with links to the seed's files. */
+  /** Fills an empty folder with links to the seed's files, or with copies on another volume. */
   public void plant(Charter charter, int shard, Path snapshot) throws IOException {
     for (Path file : MoreFiles.listFiles(folderOf(charter.getFoundingId(), shard))) {
-      Files.createLink(snapshot.resolve(file.getFileName()), file);
+      Path planted = snapshot.resolve(file.getFileName());
+      try {
+        Files.createLink(planted, file);
+      } catch (FileSystemException acrossMounts) {
+        DurableFiles.sync(Files.copy(file, planted));
+      }
     }
   }
 

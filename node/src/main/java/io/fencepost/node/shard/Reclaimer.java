@@ -38,7 +38,8 @@ final class Reclaimer {
   }
 
   /**
-   * Compacts one backlog at most, since that changes the room. It may take minutes.
+   * Compacts one backlog at most, since that changes the room. It may take minutes. If none is due,
+   * it merges the small files that backups leave.
    *
    * @param queuedBytes by the id of each database that the shard has
    */
@@ -59,6 +60,7 @@ final class Reclaimer {
         return;
       }
     }
+    store.mergeSmallTables(room.spareBytes() / 8);
   }
 
   /** A file that compaction has let go of takes its room until the next snapshot. */

@@ -151,6 +151,17 @@ final class Rocks implements AutoCloseable {
     }
   }
 
+  /** As {@link SmallTables#mergeSome}, in each family. */
+  void mergeSmallTables(long mostBytes) {
+    try {
+      for (ColumnFamilyHandle family : families) {
+        SmallTables.mergeSome(db, family, mostBytes);
+      }
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
   /** For good, so that closing need not wait. */
   void callOffCompacting() {
     compacting.setCanceled(true);

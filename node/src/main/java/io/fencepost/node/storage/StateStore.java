@@ -124,6 +124,15 @@ public final class StateStore implements Storage, AutoCloseable {
     whileOpen(() -> rocks.compact(table, from, until));
   }
 
+  /** Merges some of RocksDB's small files, into files of so many bytes at most. On any thread. */
+  public void mergeSmallTables(long mostBytes) {
+    whileOpen(
+        () -> {
+          rocks.mergeSmallTables(mostBytes);
+          return true;
+        });
+  }
+
   /** Empty if the store has been closed. */
   public <T> Optional<T> whileOpen(Supplier<T> work) {
     inUse.readLock().lock();

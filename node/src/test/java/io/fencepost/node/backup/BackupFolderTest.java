@@ -2,11 +2,13 @@ package io.fencepost.node.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.fencepost.node.storage.SnapshotImage;
+import io.fencepost.protocol.BackupFile;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
@@ -15,8 +17,10 @@ import io.fencepost.protocol.NamedReign;
 import io.fencepost.protocol.ShardCopy;
 import io.fencepost.protocol.ShardImage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +41,7 @@ final class BackupFolderTest {
   private static final HashRange ALL = HashRange.newBuilder().setUntil(KeyHash.SPACE).build();
 
   @TempDir Path root;
+  private final List<String> flaws = new CopyOnWriteArrayList<>();
 
   @Test
   void aLaterBackupCopiesOnlyWhatIsNewOrDamagedAndDropsWhatIsGone() throws IOException {
@@ -157,7 +165,7 @@ final class BackupFolderTest {
 
   @Test
   void aFolderHasOneWriter() throws IOException {
-    try (BackupWriter first = BackupWriter.open(root)) {
+    try (BackupWriter first = open()) {
       first.begin(CLUSTER);
       assertThatThrownBy(() -> take(CLUSTER, "second")).hasMessageContaining("Another command");
     }
@@ -174,7 +182,7 @@ final class BackupFolderTest {
     assertThat(cover.<String>pieces((range, copy) -> copy + range.getFrom()))
         .containsExactly("parent0", "child3");
 
-    try (BackupWriter writer = BackupWriter.open(root)) {
+    try (BackupWriter writer = open()) {
       writer.begin(CLUSTER);
       List<ShardCopy> half = List.of(ShardCopy.newBuilder().setRange(lower).build());
       assertThatThrownBy(() -> writer.finish(0, CLUSTER, half)).hasMessageContaining("every key");
@@ -182,13 +190,145 @@ final class BackupFolderTest {
     assertThat(root.resolve("manifest")).doesNotExist();
   }
 
+  @Test
+  void aWriterThatGoesOnMendsWhatRotsWithoutAChangeOfItsTime() throws IOException {
+    try (BackupWriter writer = open()) {
+      take(writer, CLUSTER, "kept", "rotten");
+      rot(fileOf("rotten"));
+      rot(root.resolve("manifest"));
+
+      assertThat(take(writer, CLUSTER, "kept", "rotten")).containsExactly("rotten");
+    }
+    assertThat(contentsOf(root)).containsOnly("kept", "rotten");
+    assertThat(flaws).hasSize(2).allMatch(flaw -> flaw.endsWith("fails its checksum"));
+  }
+
+  @Test
+  void aLargeBackupIsReadInTurnsWithinAnHourAndAtOnceWhereAReaderFoundDamage() throws IOException {
+    BackupFolder folder = new BackupFolder(root);
+    Files.createDirectory(folder.files());
+    List<BackupFile> files = new ArrayList<>();
+    for (int n = 0; n < 60; n++) {
+      // Each is far shorter than it is listed, so each reading of it tells of a flaw.
+      files.add(BackupFile.newBuilder().setSha256("" + n).setBytes(1L << 30).build());
+      Files.setLastModifiedTime(
+          Files.createFile(folder.pathOf(files.get(n))), FileTime.fromMillis(0));
+    }
+    AtomicLong nanos = new AtomicLong();
+    FileChecks checks = new FileChecks(folder, nanos::get, flaws::add);
+    files.forEach(checks::noteSound);
+    for (int round = 1; round <= 20; round++) {
+      nanos.addAndGet(TimeUnit.MINUTES.toNanos(3));
+      checks.review(files);
+      assertThat(flaws).hasSize(3 * round).doesNotHaveDuplicates();
+    }
+
+    files.forEach(checks::noteSound);
+    FileChecks.doubt(folder.pathOf(files.get(42)));
+    assertThat(checks.isSound(files.get(41))).isTrue();
+    assertThat(checks.isSound(files.get(42))).isFalse();
+  }
+
+  @Test
+  void aReaderTellsTheWriterOfDamage() throws IOException {
+    take(CLUSTER, "rotten");
+    Files.setLastModifiedTime(fileOf("rotten"), FileTime.fromMillis(0));
+    rot(fileOf("rotten"));
+
+    assertThatThrownBy(() -> contentsOf(root)).hasMessageContaining("damaged");
+    assertThat(Files.getLastModifiedTime(fileOf("rotten")).toMillis()).isPositive();
+  }
+
+  @Test
+  void theFoldersFilesAreReadBeforeAnyShardIsBorrowed() throws IOException {
+    take(CLUSTER, "rotten");
+    rot(fileOf("rotten"));
+    try (BackupWriter writer = open()) {
+      writer.begin(CLUSTER);
+      assertThat(flaws).hasSize(1);
+    }
+  }
+
+  @Test
+  void aManifestThatWasNeverSeenSoundStaysUntilAnOperatorDeletesIt() throws IOException {
+    take(CLUSTER, "record");
+    rot(root.resolve("manifest"));
+    try (BackupWriter writer = open()) {
+      assertThatThrownBy(() -> take(writer, CLUSTER, "later"))
+          .hasMessageContainingAll("manifest fails its checksum", "Delete that file");
+      assertThat(fileOf("record")).exists();
+
+      Files.delete(root.resolve("manifest"));
+      take(writer, CLUSTER, "later");
+    }
+    assertThat(contentsOf(root)).containsOnly("later");
+  }
+
+  @Test
+  void aWriterStopsOnceItsFolderHasBeenMovedAndLeavesItsSuccessorAlone(@TempDir Path elsewhere)
+      throws IOException {
+    try (BackupWriter writer = open()) {
+      take(writer, CLUSTER, "monday");
+      writer.begin(CLUSTER);
+      List<ShardCopy> late = List.of(add(writer, new ArrayList<>(), "late"));
+      Path moved = Files.move(root, elsewhere.resolve("monday"));
+
+      assertThatIllegalArgumentException().isThrownBy(() -> writer.begin(CLUSTER));
+      assertThat(root).doesNotExist();
+      take(CLUSTER, "tuesday");
+      assertThatThrownBy(() -> writer.finish(0, CLUSTER, late)).hasMessageContaining("was moved");
+      assertThat(contentsOf(root)).containsOnly("tuesday");
+      assertThat(contentsOf(moved)).containsOnly("monday");
+    }
+  }
+
+  @Test
+  void aSmallFileThatChangesOnItsWayIsRefused(@TempDir Path lent) throws IOException {
+    try (Loans loans = new Loans(lent, "node-1");
+        BackupWriter writer = open()) {
+      ByteString image = ShardImage.newBuilder().setTimeMs(4).build().toByteString();
+      ByteString changed = ShardImage.newBuilder().setTimeMs(5).build().toByteString();
+      ShardCopy copy =
+          loans.lend(folder -> write(folder.resolve(SnapshotImage.FILE), image)).getCopy();
+      writer.begin(CLUSTER);
+
+      assertThatThrownBy(() -> writer.add(copy, (name, offset) -> changed))
+          .hasMessageContaining("shard-image was damaged on the way");
+      assertThat(writer.add(copy, (name, offset) -> image)).isEqualTo(copy);
+    }
+  }
+
+  private static void write(Path file, ByteString content) {
+    try {
+      Files.write(file, content.toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void rot(Path file) throws IOException {
+    FileTime written = Files.getLastModifiedTime(file);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[0] ^= 1;
+    Files.setLastModifiedTime(Files.write(file, bytes), written);
+  }
+
+  private BackupWriter open() throws IOException {
+    return BackupWriter.open(root, flaws::add);
+  }
+
   /** Each file holds its name. Returns those that were copied. */
   private List<String> take(Charter cluster, String... files) throws IOException {
-    List<String> copied = new ArrayList<>();
-    try (BackupWriter writer = BackupWriter.open(root)) {
-      writer.begin(cluster);
-      writer.finish(0, cluster, List.of(add(writer, copied, files)));
+    try (BackupWriter writer = open()) {
+      return take(writer, cluster, files);
     }
+  }
+
+  private static List<String> take(BackupWriter writer, Charter cluster, String... files)
+      throws IOException {
+    List<String> copied = new ArrayList<>();
+    writer.begin(cluster);
+    writer.finish(0, cluster, List.of(add(writer, copied, files)));
     return copied;
   }
 
@@ -200,7 +340,7 @@ final class BackupFolderTest {
         .setName(SnapshotImage.FILE)
         .setBytes(image.size())
         .setOrigin(UUID.randomUUID().toString());
-    try (BackupWriter writer = BackupWriter.open(root)) {
+    try (BackupWriter writer = open()) {
       writer.begin(CLUSTER);
       writer.finish(0, CLUSTER, List.of(writer.add(lent.build(), (name, offset) -> image)));
     }
@@ -211,7 +351,7 @@ final class BackupFolderTest {
   }
 
   private void cutShort() throws IOException {
-    try (BackupWriter writer = BackupWriter.open(root)) {
+    try (BackupWriter writer = open()) {
       writer.begin(CLUSTER);
       add(writer, new ArrayList<>(), "half");
     }

@@ -74,6 +74,33 @@ class ReclaimerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"BACKLOG, 1", "BACKLOG, -1", "PARKED, 1", "RECEIPTS, 1"})
+  void theTablesThatBackupsFlushAreMergedThoughNoneOverlaps(Table table, int step)
+      throws IOException {
+    Room plenty = new Room(1L << 40, 256 << 20, false);
+    try (StateStore store = new StateStore(root.resolve("state"), stores)) {
+      Reclaimer reclaimer = new Reclaimer(store);
+      for (int backup = 1; backup <= 40; backup++) {
+        store.beginEntry(backup);
+        store.put(table, key(1, 100 + step * backup), new byte[backup]);
+        snapshot(store);
+      }
+
+      await()
+          .until(
+              () -> {
+                reclaimer.compactIfDue(queued, plenty);
+                return root.resolve("state").toFile().list((in, it) -> it.endsWith(".sst")).length
+                    < 16;
+              });
+      store.load(snapshot(store));
+      for (int backup = 1; backup <= 40; backup++) {
+        assertThat(store.get(table, key(1, 100 + step * backup))).hasSize(backup);
+      }
+    }
+  }
+
   private StateStore withBacklogs() throws IOException {
     StateStore store = new StateStore(root.resolve("state"), stores);
     store.beginEntry(1);

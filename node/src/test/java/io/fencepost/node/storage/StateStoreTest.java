@@ -75,6 +75,17 @@ class StateStoreTest {
     }
   }
 
+  @Test
+  void aCopyThatCannotBeMadeLeavesTheStoreSound() throws IOException {
+    try (StateStore store = filled("store")) {
+      Runnable rest = store.beginCopy(ShardImage::getDefaultInstance, root.resolve("missing"));
+      assertThatThrownBy(rest::run).hasMessageContaining("missing");
+
+      store.beginEntry(2);
+      store.load(snapshot(store, LOWER));
+    }
+  }
+
   private long tableBytesIn(String folder) throws IOException {
     return MoreFiles.listFiles(root.resolve(folder)).stream()
         .filter(file -> file.toString().endsWith(".sst"))

@@ -11,14 +11,21 @@ public final class DurableFolders {
 
   /**
    * Makes the folder if need be, and the whole way to it durable. That a part of the way exists
-   * already says nothing: whoever made it may not have synced it.
+   * already says nothing: whoever made it may not have synced it. The way begins where the folder's
+   * volume is mounted: what is above that may take no sync, as an automounter's does not.
    */
   public static void create(Path folder) throws IOException {
-    Path parent = Files.createDirectories(folder).toRealPath().getParent();
-    for (; parent != null && Files.isWritable(parent); parent = parent.getParent()) {
+    Object volume = volumeOf(Files.createDirectories(folder));
+    for (Path parent = folder.toRealPath().getParent();
+        parent != null && Files.isWritable(parent) && volumeOf(parent).equals(volume);
+        parent = parent.getParent()) {
       try (FileChannel names = FileChannel.open(parent)) {
         names.force(true);
       }
     }
+  }
+
+  private static Object volumeOf(Path path) throws IOException {
+    return Files.getAttribute(path, "unix:dev");
   }
 }

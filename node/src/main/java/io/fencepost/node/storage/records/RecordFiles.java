@@ -218,8 +218,9 @@ public final class RecordFiles implements AutoCloseable {
         () -> {
           // A segment is retired only after it has left this list, so its file outlasts the links.
           List<Segment> sealed = segments.sealed();
-          attempt(() -> link(sealed, folder));
+          sealed.forEach(segment -> attempt(segment::checkLength));
           checkHealth();
+          link(sealed, folder);
           cleanSoon();
           return sealed.stream().map(it -> it.file.getFileName().toString()).toList();
         });
@@ -389,11 +390,15 @@ public final class RecordFiles implements AutoCloseable {
     }
   }
 
-  private static void link(List<Segment> sealed, Path folder) throws IOException {
-    for (Segment segment : sealed) {
-      segment.checkLength();
-      Files.createLink(folder.resolve(segment.file.getFileName()), segment.file);
+  /** What goes wrong in that folder is the caller's failure, and leaves this store as it was. */
+  private static void link(List<Segment> sealed, Path folder) {
+    try {
+      for (Segment segment : sealed) {
+        Files.createLink(folder.resolve(segment.file.getFileName()), segment.file);
+      }
+      Checksums.save(sealed, folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot link records into %s: %s".formatted(folder, e), e);
     }
-    Checksums.save(sealed, folder);
   }
 }
