@@ -452,7 +452,7 @@ public final class Shard {
         .addAllDatabases(databases)
         .setDatabasesVersion(databasesVersion);
     if (allowedFormat() >= Formats.LEAPING_TIME) {
-      begin.setLeastTimeMs(Restored.leastTimeMillis(databases, state.queues()));
+      begin.setLeastTimeMs(Restored.leastTimeMillis(databases));
     }
     if (leaderSeenNanos != null) {
       // After a stall, a leader may have been heard from long after its last entry.

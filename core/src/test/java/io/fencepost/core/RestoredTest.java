@@ -302,19 +302,30 @@ final class RestoredTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aWriteIdFromBeforeAnOverrideRunsOnlyIfItsEntityHasLostNothing(boolean delivered) {
+  @CsvSource({"true, 30000", "true, 0", "false, 30000", "false, 0"})
+  void noWriteIdOfALostPastRunsHoweverShortTheOutageSeems(boolean restores, long outageMillis) {
     long bornMillis = world.leaderOf(PATIENT).timeMillis() + 20_000;
-    if (delivered) {
-      tables.put("records", PATIENT, backedUp + 1, "{\"n\":2}");
+    tables.put("records", PATIENT, backedUp + 1, "{\"n\":2}");
+    world.loseTime(outageMillis);
+    if (restores) {
+      restore();
+    } else {
+      override();
     }
-    world.loseTime(30_000);
-    override();
 
     Response repeat = world.ask(patchBornAt(bornMillis));
-    assertThat(repeat.hasSaved()).isEqualTo(!delivered);
-    assertThat(repeat.getFailure().getCode() == Code.TOO_OLD).isEqualTo(delivered);
+    assertThat(repeat.getFailure().getCode()).isEqualTo(Code.TOO_OLD);
     assertThat(world.ask(patchBornAt(repeat.getLogTimeMs())).hasSaved()).isTrue();
+  }
+
+  @Test
+  void aWriteIdWhoseReceiptOutlastsAnOverrideGetsItsAnswerAgain() {
+    Request.Builder patch = patchBornAt(world.leaderOf(PATIENT).timeMillis());
+    long version = world.ask(patch).getSaved().getVersion();
+    override();
+    world.pass(5_000);
+
+    assertThat(world.ask(patch).getSaved().getVersion()).isEqualTo(version);
   }
 
   @ParameterizedTest

@@ -53,15 +53,12 @@ public final class Restored {
   }
 
   /**
-   * A log time that no cluster has reached whose fence is about to be listed, or 0 if there is
-   * none. It is the number that the tokens leap to. That cluster's time began no higher than its
-   * tokens, and a leap of tokens makes 34 years of milliseconds.
+   * A log time that no lost past has reached, or 0 if there is none. It is the number that the
+   * tokens leap to, so no clock counts. That past's time began no higher than its tokens, and a leap
+   * of tokens makes at least 17 years of milliseconds.
    */
-  public static long leastTimeMillis(List<Database> databases, ApplyQueues queues) {
-    return databases.stream()
-        .filter(it -> !queues.isListed(it.getId()) && !it.getTakenBack())
-        .mapToLong(Database::getTokensAbove)
-        .reduce(0, Math::max);
+  public static long leastTimeMillis(List<Database> databases) {
+    return databases.stream().mapToLong(Restored::lostPastThrough).reduce(0, Math::max);
   }
 
   /** A leap may begin somewhat below a token that was lost. */
