@@ -6,10 +6,10 @@
 
 **Cause.** A receipt's digest has only Java's hash code of a database's name, and those two names have the same.
 
-**Fix.** `init` and `database add` refuse a name that has the hash code of another.
+**First fix.** `init` and `database add` refused a name that had the hash code of another. A real hash was dropped then, because in a rolling upgrade an older leader would have refused the repeat of a saved write. A cluster that already listed two such names kept the fault.
 
-**What was dropped.** A real hash of the name. In an upgrade, an older leader would then refuse the repeat of a saved write, which is worse.
+**Fix.** Since format 9 no older leader is left. A receipt's digest has a 64-bit hash of each name, in a field of its own, and any two names are allowed again. A receipt without that field is compared in the old way.
 
-**What remains.** A cluster that already lists two such names keeps the fault.
+**What remains.** A receipt from before the upgrade cannot tell such names apart until it expires, which takes two days at most by default.
 
-**Test.** `DatabaseChangesTest.refusesWhatCouldNotWorkAndSaysWhy`, and the case AA3.
+**Test.** `OutcomesTest`, and the case AA3.

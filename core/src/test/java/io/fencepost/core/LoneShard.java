@@ -191,7 +191,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   /** As an older version would take it, which allowed a repeated name. */
   Response askAnOlderLeader(Request.Builder builder) {
     Request request = builder.setId(++lastId).build();
-    shard.handle(new Call(request, this, Digest.of(request), null, List.of()));
+    shard.handle(new Call(request, this, Digest.CURRENT.of(request), null, List.of()));
     settle();
     return answerTo(lastId);
   }

@@ -62,7 +62,7 @@ final class Outcomes {
     if (!patch.hasIdempotencyKey()) {
       return receipt.setToken(write.request().getCommit().getToken());
     }
-    long compact = Digest.ofCompact(patch);
+    long compact = Digest.CURRENT.ofCompact(patch);
     if (compact != write.digest()) {
       receipt.setCompactDigest(compact);
     }
@@ -100,9 +100,11 @@ final class Outcomes {
   /** A key may be repeated by another process, over another protocol. */
   private static boolean hasContentOf(Receipt receipt, Call write) {
     Patch patch = write.request().getPatch();
-    long compact = receipt.hasCompactDigest() ? receipt.getCompactDigest() : receipt.getDigest();
-    return receipt.getDigest() == write.digest()
-        || (patch.hasIdempotencyKey() && compact == Digest.ofCompact(patch));
+    Digest kind = receipt.hasDigest() ? Digest.CURRENT : Digest.OLD;
+    long kept = receipt.hasDigest() ? receipt.getDigest() : receipt.getOldDigest();
+    long given = receipt.hasDigest() ? write.digest() : kind.of(write.request());
+    long compact = receipt.hasCompactDigest() ? receipt.getCompactDigest() : kept;
+    return kept == given || (patch.hasIdempotencyKey() && compact == kind.ofCompact(patch));
   }
 
   static boolean isOfEntity(Receipt receipt, Call write) {

@@ -26,12 +26,12 @@ public record Call(
   /** Does the hashing and parsing, so call it before the request reaches the shard's thread. */
   public static Call of(Request request, Caller caller) {
     Failure flaw = RequestCheck.repeatedNameIn(request.getCommit());
-    return new Call(request, caller, Digest.of(request), flaw, List.of());
+    return new Call(request, caller, Digest.CURRENT.of(request), flaw, List.of());
   }
 
   /** The same, without parsing again what the check has parsed. */
   public static Call of(Request request, Caller caller, RequestCheck.Verdict passed) {
-    return new Call(request, caller, Digest.of(request), passed.flaw(), List.of());
+    return new Call(request, caller, Digest.CURRENT.of(request), passed.flaw(), List.of());
   }
 
   /** Names whoever asked, for status. */

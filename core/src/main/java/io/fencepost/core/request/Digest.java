@@ -11,10 +11,13 @@ import io.fencepost.protocol.Update;
 import java.util.List;
 
 /** Tells a second copy of a write from a different write under the same identity. */
-public final class Digest {
-  private Digest() {}
+public enum Digest {
+  CURRENT,
 
-  public static long of(Request request) {
+  /** Only for the receipts that were written up to format 8. Two names may have one hash code. */
+  OLD;
+
+  public long of(Request request) {
     if (request.hasPatch()) {
       return ofPatch(request.getPatch());
     }
@@ -27,7 +30,7 @@ public final class Digest {
   }
 
   /** As if it had come over HTTP, which drops the space between tokens. */
-  public static long ofCompact(Patch patch) {
+  public long ofCompact(Patch patch) {
     Patch.Builder compact = patch.toBuilder();
     compact.getPartsBuilderList().forEach(part -> part.setValue(compact(part.getValue())));
     compact.getEventsBuilderList().forEach(event -> event.setValue(compact(event.getValue())));
@@ -38,30 +41,36 @@ public final class Digest {
     return Json.withoutSpace(json.toByteArray(), 0, json.size());
   }
 
-  private static long ofPatch(Patch patch) {
+  private long ofPatch(Patch patch) {
     long condition = patch.hasIfVersion() ? patch.getIfVersion() : -1;
     return RunningHash.next(
         0, condition, of(patch.getPartsList()) + ofEvents(patch.getEventsList()));
   }
 
   /** 0 for none, so that an earlier version's receipts still fit. */
-  private static long ofEvents(List<Event> events) {
+  private long ofEvents(List<Event> events) {
     long hash = 0;
     for (Event event : events) {
       hash =
           RunningHash.withEvent(
-              hash + event.getDatabase().hashCode(), event.getType(), event.getValue());
+              hash + ofName(event.getDatabase()), event.getType(), event.getValue());
     }
     return hash;
   }
 
   /** A sum, because the order in which parts are named means nothing. */
-  private static long of(List<Part> parts) {
+  private long of(List<Part> parts) {
     long sum = 0;
     for (Part part : parts) {
       ByteString value = Json.orDeletion(part.getValue());
-      sum += RunningHash.next(0, part.getDatabase().hashCode(), RunningHash.ofValue(value));
+      sum += RunningHash.next(0, ofName(part.getDatabase()), RunningHash.ofValue(value));
     }
     return sum;
+  }
+
+  private long ofName(String database) {
+    return this == OLD
+        ? database.hashCode()
+        : RunningHash.ofValue(ByteString.copyFromUtf8(database));
   }
 }

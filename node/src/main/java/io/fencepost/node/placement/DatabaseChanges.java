@@ -36,9 +36,6 @@ public final class DatabaseChanges {
           .forEach(DatabaseSpec::checkedAsNew);
       Charters.checkDatabasesAfter(charter.getDatabasesList(), next.getDatabasesList());
       next.getDatabasesList().stream()
-          .filter(database -> indexOf(charter, database) < 0)
-          .forEach(it -> Charters.checkNewName(it.getName(), charter.getDatabasesList()));
-      next.getDatabasesList().stream()
           .filter(database -> hasOtherRows(charter, database))
           .forEach(database -> DatabaseSpec.checkOwnsItsRows(database, next.getDatabasesList()));
     } catch (IllegalArgumentException wrong) {

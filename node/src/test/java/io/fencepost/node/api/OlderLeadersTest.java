@@ -61,12 +61,12 @@ final class OlderLeadersTest {
             ? write.getPatch().getParts(0)
             : write.getCommit().getUpdates(0).getParts(0);
     Response.Builder answer = Response.newBuilder();
-    if (!savedDigests.isEmpty() && !savedDigests.contains(Digest.of(write))) {
+    if (!savedDigests.isEmpty() && !savedDigests.contains(Digest.CURRENT.of(write))) {
       answer.getFailureBuilder().setCode(Code.REQUEST_REUSED);
     } else if (!part.getDatabase().equals("billing")) {
       answer.setFailure(Failures.unknownDatabase(part.getDatabase()));
     } else {
-      savedDigests.add(Digest.of(write));
+      savedDigests.add(Digest.CURRENT.of(write));
       answer.getSavedBuilder().setVersion(1);
     }
     return CompletableFuture.completedFuture(answer.build());

@@ -44,7 +44,6 @@ class DatabaseChangesTest {
     grantTwice(add("lab=jdbc:postgresql://localhost/h"));
 
     assertRefused(add("lab=db:3"), "already called lab");
-    assertRefused(add("mBb=db:3"), "could not tell it from lab");
     assertRefused(add("other=db:1"), "each other's tokens");
     assertRefused(add("other=jdbc:postgresql://127.0.0.1:5432/h?user=x"), "each other's tokens");
     assertRefused(add("other=jdbc:postgresql://db/h?password=hunter2"), "holds a password");
