@@ -12,6 +12,6 @@
 
 **Cost.** Each run writes up to about a hundred rows, and usually a few. A batch with repeats reads twice as many slots, and takes one more round trip for each repeat of an entity that has such a run. The time was not measured.
 
-**What remains.** Updates that a database had and lost before a resync leave no such trace, since one resync may concern millions of entities. The stand-in store keeps no traces of give-ups or runs.
+**What remains.** Updates that a database had and lost before a resync are [LA2](LA2-restored-cluster-calls-a-lost-order-applied.md). The stand-in store keeps no traces of give-ups or of runs that were passed over.
 
 **Test.** `KeySlotsTest.justTheUpdatesThatARepairHasPassedOverAreToldToLackTheirData`, `RepairTraceTest`, and the case KY2.

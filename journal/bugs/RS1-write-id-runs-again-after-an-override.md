@@ -8,6 +8,6 @@
 
 **Fix.** At an override the log's time catches up with the outage. A write id from before that moment is unknown if its entity's row was found ahead.
 
-**Cost.** A patch of such an entity that was in flight across the override is unknown, even if it was never saved. After a restart of all nodes, only the wall clocks can tell how long the outage was. If the new leader's is behind by more than that, the last write ids of the lost past still look young.
+**Cost.** A patch of such an entity that was in flight across the override is unknown, even if it was never saved. After a restart of all nodes, only the wall clocks can tell how long the outage was. If the new leader's is behind by more than that, the last write ids of the lost past still look young, which [LA3](LA3-write-id-runs-again-after-a-clock-is-set-back.md) has since fixed.
 
-**Test.** `RestoredTest.aWriteIdFromBeforeAnOverrideRunsOnlyIfItsEntityHasLostNothing`, and the case RS1.
+**Test.** `RestoredTest.noWriteIdOfALostPastRunsHoweverShortTheOutageSeems`, and the case RS1.

@@ -15,6 +15,7 @@ import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Database.RestoreStage;
+import io.fencepost.protocol.DatabaseDelivery.State;
 import io.fencepost.protocol.EntityRecord;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Granted;
@@ -220,6 +221,46 @@ final class RestoredTest {
   }
 
   @Test
+  void queuedUpdatesThatTheOldClusterFoundLostAreLostAndEarlierOnesAreNot() {
+    tables.down.add("records");
+    List<Long> versions = new ArrayList<>();
+    for (String key : List.of("second", "third", "fourth")) {
+      versions.add(world.ask(patch(key, increment("records"))).getSaved().getVersion());
+    }
+    tables.put("records", PATIENT, versions.get(2), "{\"n\":4}");
+    tables.setLost("records", PATIENT, versions.get(0));
+    restore();
+    tables.down.clear();
+    world.pass(3_000);
+    endImport();
+    tables.put("records", PATIENT, versions.get(2), "{\"n\":4}");
+
+    assertThat(versions).map(this::stateOf).containsExactly(State.APPLIED, State.LOST, State.LOST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aConfirmedUpdateThatALostPastFoundLostIsLostDuringTheImportAndAfterIt(boolean restores) {
+    tables.setLost("records", PATIENT, 0);
+    if (restores) {
+      restore();
+    } else {
+      override();
+    }
+    assertThat(stateOf(backedUp)).isEqualTo(State.LOST);
+
+    world.ask(read());
+    endImport();
+    // Only the import is told of the run.
+    tables.put("records", PATIENT, backedUp, "{\"n\":1}");
+    assertThat(stateOf(backedUp)).isEqualTo(State.LOST);
+  }
+
+  private State stateOf(long version) {
+    return world.ask(await(version)).getDeliveries().getDatabases(0).getState();
+  }
+
+  @Test
   void aDeposedLeaderGivesNoBackup() {
     Shard deposed = world.leaderOf(PATIENT);
     List<String> copies = new ArrayList<>();
@@ -303,7 +344,7 @@ final class RestoredTest {
 
   @ParameterizedTest
   @CsvSource({"true, 30000", "true, 0", "false, 30000", "false, 0"})
-  void noWriteIdOfALostPastRunsHoweverShortTheOutageSeems(boolean restores, long outageMillis) {
+  void noWriteIdOfALostPastRunsHoweverShortTheOutageSeems(boolean restores, int outageMillis) {
     long bornMillis = world.leaderOf(PATIENT).timeMillis() + 20_000;
     tables.put("records", PATIENT, backedUp + 1, "{\"n\":2}");
     world.loseTime(outageMillis);

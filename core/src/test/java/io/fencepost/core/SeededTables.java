@@ -8,6 +8,7 @@ import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.KeyTrace;
+import io.fencepost.protocol.RepairTrace;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,6 +54,14 @@ final class SeededTables implements Databases {
   void setDataToken(String database, String entity, long token) {
     rows.put(
         new Key(database, entity), row(database, entity).toBuilder().setDataToken(token).build());
+  }
+
+  /** A resync has given it its token again, past the updates above that one. */
+  void setLost(String database, String entity, long after) {
+    HeldRow row = row(database, entity);
+    RepairTrace.Run.Builder run =
+        RepairTrace.Run.newBuilder().setAfter(after).setThrough(row.getToken());
+    rows.put(new Key(database, entity), row.toBuilder().addLost(run).build());
   }
 
   HeldRow row(String database, String entity) {
@@ -132,7 +141,7 @@ final class SeededTables implements Databases {
     HeldRow held = row(database, write.getEntity());
     Answer.Builder answer = Answer.newBuilder().setToken(held.getToken());
     if (write.getToken() <= held.getToken()) {
-      return answer.setVerdict(Verdict.STALE).build();
+      return answer.setVerdict(Verdict.STALE).addAllLost(held.getLostList()).build();
     } else if (write.getPrevious() != held.getToken()) {
       return answer.setVerdict(Verdict.GAP).build();
     } else if (write.getFirst() && !held.getValue().isEmpty()) {

@@ -133,6 +133,12 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public CompletableFuture<List<HeldRow>> readWithLosses(
+      List<String> entities, boolean withValues) {
+    return asOwner(() -> fence.readWithLosses(entities, withValues));
+  }
+
+  @Override
   public CompletableFuture<List<Boolean>> mayHaveHad(List<AskedKey> keys) {
     return asOwner(() -> fence.mayHaveHad(keys));
   }

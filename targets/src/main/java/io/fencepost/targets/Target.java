@@ -52,6 +52,12 @@ public interface Target extends RowSource, AutoCloseable {
     return read(entities, /* withValues= */ false);
   }
 
+  /** As {@link #read}, with the runs of each entity's updates that repairs have noted as lost. */
+  default CompletableFuture<List<HeldRow>> readWithLosses(
+      List<String> entities, boolean withValues) {
+    return read(entities, withValues);
+  }
+
   /**
    * For each key, in order: whether a write with it may have been applied within its lifetime. A
    * database that has not kept all keys for that long says so of every one.

@@ -9,7 +9,9 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.KeyTrace;
+import io.fencepost.protocol.RepairTrace.Run;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -65,6 +67,28 @@ public interface KeepingKeys {
 
     assertThat(mayHaveHad(target, 1, 3)).containsExactly(true, false);
     assertThat(target.mayHaveHad(List.of(whileUnexpired(2))).join()).containsExactly(true);
+  }
+
+  @Test
+  default void everyRunThatARepairNotesAsLostIsToldExactly() {
+    Target target = connectAs(new Owner(7, 1));
+    List<Run> runs = List.of(run(0, 1), run(5, 5 + (1 << 20)), run(1L << 40, (1L << 52) - 12_345));
+    assertApplies(target, write("other", 1, 0));
+    for (Run run : runs) {
+      Write.Builder repair =
+          write("a", run.getThrough(), 0).toBuilder().setKind(Write.Kind.RESTORE);
+      repair.getRepairTraceBuilder().setAnyKey(trace(2)).addLost(run);
+      assertApplies(target, repair.build());
+    }
+
+    assertThat(target.readWithLosses(List.of("a", "other", "none"), /* withValues= */ false).join())
+        .map(HeldRow::getLostList)
+        .containsExactly(runs, List.of(), List.of());
+    assertThat(target.marks().join()).isEmpty();
+  }
+
+  static Run run(long after, long through) {
+    return Run.newBuilder().setAfter(after).setThrough(through).build();
   }
 
   static AskedKey whileUnexpired(int key) {

@@ -43,8 +43,11 @@ public record Repair(
     RepairTrace.Builder trace = RepairTrace.newBuilder().setAnyKey(keys.ofAnyKey(pair.entity()));
     for (Loss loss : losses) {
       long after = Math.max(loss.getAfter(), pair.held());
-      if (loss.getCause() == Loss.Cause.PASSED_OVER && after < loss.getThrough()) {
-        trace.addPassedOverBuilder().setAfter(after).setThrough(loss.getThrough());
+      if (after < loss.getThrough()) {
+        boolean wentBack = loss.getCause() == Loss.Cause.WENT_BACK;
+        (wentBack ? trace.addLostBuilder() : trace.addPassedOverBuilder())
+            .setAfter(after)
+            .setThrough(loss.getThrough());
       }
     }
     return new Repair(

@@ -123,7 +123,7 @@ public final class Courier {
     chains = new Chains(queue, sentTokens);
     parkedSample = new ParkedSample(queue, ports);
     restoreDetector = new RestoreDetector(queue, ports, log);
-    deliveryProgress = new DeliveryProgress(queue, chains, log, restoreDetector);
+    deliveryProgress = new DeliveryProgress(queue, chains, log, restoreDetector, ports.wallClock());
     health = new DatabaseHealth(ports.nanoClock());
     fenceSetup = new FenceSetup(queue, ports, log, health);
     retries = new Retries(queue, chains, deliveryProgress, health, ports, log, this::isOrdered);

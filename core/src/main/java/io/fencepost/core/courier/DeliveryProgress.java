@@ -6,6 +6,7 @@ import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.MemoryQueue;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
@@ -13,8 +14,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Writes down what the database confirmed, and logs it now and then, which trims the queue on every
@@ -32,6 +35,7 @@ final class DeliveryProgress {
   private final Chains chains;
   private final ProgressLog log;
   private final RestoreDetector restoreDetector;
+  private final LongSupplier wallClock;
   private final List<Long> positions = new ArrayList<>();
 
   /** Entities whose given-up update the database took without its data, until that is confirmed. */
@@ -39,6 +43,9 @@ final class DeliveryProgress {
 
   /** For each record that is on its way through the log. */
   private final ArrayDeque<List<Runnable>> afterReplays = new ArrayDeque<>();
+
+  /** For the draft. Many updates of a chain may tell of the same one. */
+  private final Set<Loss> earlierLosses = new LinkedHashSet<>();
 
   private Progress.Builder draft = Progress.newBuilder();
   private List<Chain> named = new ArrayList<>();
@@ -52,7 +59,12 @@ final class DeliveryProgress {
   private long untrimmedBytes;
 
   DeliveryProgress(
-      ApplyQueue queue, Chains chains, ProgressLog log, RestoreDetector restoreDetector) {
+      ApplyQueue queue,
+      Chains chains,
+      ProgressLog log,
+      RestoreDetector restoreDetector,
+      LongSupplier wallClock) {
+    this.wallClock = wallClock;
     this.queue = queue;
     this.chains = chains;
     this.log = log;
@@ -96,6 +108,10 @@ final class DeliveryProgress {
 
   void confirmed(Chain chain, QueueEntry entry, Answer answer) {
     answered(entry, answer);
+    if (answer.getLostCount() > 0
+        && queue.earlierOffers().mayBeOfLostPast(entry, queue.database())) {
+      earlierLosses.addAll(queue.fates().unnoted(entry.entity(), answer.getLostList()));
+    }
     if (!queue.givenUp().isTokenOnly(entry)) {
       queue
           .earlierOffers()
@@ -189,6 +205,9 @@ final class DeliveryProgress {
       draft.setSweptTo(sweptTo);
     }
     addRanges();
+    long wallMillis = wallClock.getAsLong();
+    earlierLosses.forEach(loss -> draft.addEarlierLosses(loss.toBuilder().setAtMs(wallMillis)));
+    earlierLosses.clear();
     restoreDetector.addWitnessesTo(draft);
     List<Chain> kept = named;
     long entries = draftEntries;

@@ -30,7 +30,10 @@ public interface Databases {
     offer(database, writes, answered, failed);
   }
 
-  /** Likewise, with what the database has committed for each entity, in order. */
+  /**
+   * Likewise, with what the database has committed for each entity, in order. While its rows are
+   * compared after a restore or an override, they include the runs of updates that it has lost.
+   */
   void read(
       Database database,
       List<String> entities,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.compare.RowOverlay;
+import io.fencepost.core.state.Fates;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.core.state.Records;
@@ -12,6 +13,7 @@ import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Intent;
+import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.Step;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.StoredRecord;
@@ -225,7 +227,7 @@ final class Adopter {
                 batchesInFlight--;
                 batch.forEach(wanted -> finish(wanted, PAUSED));
               } else {
-                takeTurns(batch, rows, withValues);
+                listLosses(rows, () -> takeTurns(batch, rows, withValues));
               }
             },
             error -> {
@@ -252,6 +254,21 @@ final class Adopter {
       while (!lane.isEmpty() && isOverdue(lane.getFirst())) {
         finish(lane.removeFirst(), unreachable);
       }
+    }
+  }
+
+  /** The lost past may have resynced the database, and its list of losses went with it. */
+  private void listLosses(List<HeldRow> rows, Runnable then) {
+    Fates fates = reign.state().queues().withId(database.getId()).fates();
+    long wallMillis = reign.ports().wallClock().getAsLong();
+    QueueControl.Builder control = QueueControl.newBuilder().setDatabase(database.getName());
+    rows.stream()
+        .flatMap(row -> fates.unnoted(row.getEntity(), row.getLostList()).stream())
+        .forEach(loss -> control.addLosses(loss.toBuilder().setAtMs(wallMillis)));
+    if (control.getLossesCount() == 0) {
+      then.run();
+    } else {
+      reign.proposals().add(control.build(), then, () -> {});
     }
   }
 

@@ -6,14 +6,17 @@ import com.google.common.collect.Iterables;
 import io.fencepost.core.courier.Courier;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Fates;
 import io.fencepost.core.state.Fates.Span;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.core.state.Records;
 import io.fencepost.protocol.DatabaseDelivery.State;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.StoredPart;
 import io.fencepost.protocol.StoredRecord;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -30,8 +33,12 @@ final class Inquiries {
   /** A request that goes on waiting asks again this often, so that it ends on no old answer. */
   private static final long RENEWAL_MILLIS = 1_000;
 
-  /** What counts of a row, and until when it may stand in for a new read. */
-  record Sighting(long token, boolean lacksRow, long freshUntilMillis) {}
+  /**
+   * What counts of a row, and until when it may stand in for a new read.
+   *
+   * @param unnoted the losses that a lost past has left there, and no import has listed yet
+   */
+  record Sighting(long token, boolean lacksRow, List<Loss> unnoted, long freshUntilMillis) {}
 
   private record Source(ApplyQueue queue, boolean withValues) {}
 
@@ -124,7 +131,8 @@ final class Inquiries {
       // A slow database cannot be asked within a lock's turn, so its latest answer has to do.
       long lastsMillis =
           PROMPT_MILLIS + (tookMillis < PROMPT_MILLIS ? 0 : RENEWAL_MILLIS + tookMillis);
-      judge(new Sighting(row.getToken(), lacksRow, nowMillis() + lastsMillis));
+      List<Loss> unnoted = queue.fates().unnoted(entity, row.getLostList());
+      judge(new Sighting(row.getToken(), lacksRow, unnoted, nowMillis() + lastsMillis));
     }
 
     private void begin(StoredPart part, @Nullable Sighting earlier) {
@@ -168,7 +176,8 @@ final class Inquiries {
     }
 
     private State verdictOn(Sighting seen) {
-      if (seen.token() < update.least()) {
+      Fates.Fate fate = Fates.among(seen.unnoted(), update);
+      if (seen.token() < update.least() || fate == Fates.Fate.LOST) {
         return State.LOST;
       }
       boolean lacksRow = seen.lacksRow() && seen.token() <= confirmed;
@@ -177,7 +186,7 @@ final class Inquiries {
           seen.token() == 0
               && awaited.map(AwaitedRow::part).isEmpty()
               && queue.witnesses().alarm().isPresent();
-      return lacksRow || mayBeOlder || seen.token() < update.most()
+      return lacksRow || mayBeOlder || fate == Fates.Fate.UNKNOWN || seen.token() < update.most()
           ? State.TIMED_OUT
           : State.APPLIED;
     }

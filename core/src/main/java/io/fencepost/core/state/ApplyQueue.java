@@ -343,6 +343,7 @@ public final class ApplyQueue {
 
   void replay(Progress progress) {
     progress.getEarlierGiveUpsList().forEach(fates::gaveUpEarlier);
+    fates.list(progress.getEarlierLossesList());
     for (int i = 0; i < progress.getConfirmedRangesCount(); i += 2) {
       long last = progress.getConfirmedRanges(i + 1);
       for (long position = progress.getConfirmedRanges(i); position <= last; position++) {

@@ -44,14 +44,18 @@ public final class EarlierOffers {
     offeredByOthersThrough = Math.max(offeredByOthersThrough, token);
   }
 
+  /** Whether a past that a restore or an override has lost may have offered it. */
+  public boolean mayBeOfLostPast(QueueEntry update, Database database) {
+    return update.token() <= Math.max(database.getRestoredThrough(), known.getLostPastThrough());
+  }
+
   /**
    * For an answer that confirms the update: what to record, if a past that a restore or an override
    * has lost may have delivered its token alone.
    */
   public Optional<GiveUp.Builder> giveUpBehind(
       QueueEntry update, Answer answer, Database database) {
-    if (answer.getVerdict() != Answer.Verdict.STALE
-        || update.token() > Math.max(database.getRestoredThrough(), known.getLostPastThrough())) {
+    if (answer.getVerdict() != Answer.Verdict.STALE || !mayBeOfLostPast(update, database)) {
       return Optional.empty();
     }
     boolean fenceTells = answer.hasDataToken() && answer.getDataToken() <= update.token();

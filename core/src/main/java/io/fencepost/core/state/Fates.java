@@ -10,6 +10,7 @@ import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.RepairTrace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -98,13 +99,34 @@ public final class Fates {
   /** Of an update that is no longer queued. */
   public Fate of(String entity, Span update) {
     List<Loss> runs = runsOf(entity);
-    Span span = runs.isEmpty() ? update : narrowed(update, runs, links.of(entity));
+    return among(runs, runs.isEmpty() ? update : narrowed(update, runs, links.of(entity)));
+  }
+
+  /** As far as those runs tell. */
+  public static Fate among(List<Loss> runs, Span span) {
     for (Loss run : runs) {
       if (span.isWithin(run) && !run.getUnsure()) {
         return run.getCause() == Loss.Cause.GIVEN_UP ? Fate.GIVEN_UP : Fate.LOST;
       }
     }
     return runs.stream().anyMatch(span::overlaps) ? Fate.UNKNOWN : Fate.CONFIRMED;
+  }
+
+  /** Those of the runs that a database has told of which this log lacks, as losses to be logged. */
+  public List<Loss> unnoted(String entity, List<RepairTrace.Run> told) {
+    if (told.isEmpty()) {
+      return List.of();
+    }
+    List<Loss> noted = runsOf(entity);
+    Loss.Builder loss = Loss.newBuilder().setEntity(entity).setCause(Loss.Cause.WENT_BACK);
+    return told.stream()
+        .filter(run -> noted.stream().noneMatch(it -> covers(it, run)))
+        .map(run -> loss.setAfter(run.getAfter()).setThrough(run.getThrough()).build())
+        .toList();
+  }
+
+  private static boolean covers(Loss noted, RepairTrace.Run run) {
+    return !noted.getUnsure() && new Span(run.getAfter() + 1, run.getThrough()).isWithin(noted);
   }
 
   /**
@@ -144,15 +166,22 @@ public final class Fates {
     }
   }
 
-  void replay(QueueControl control) {
+  void list(List<Loss> losses) {
+    if (losses.isEmpty()) {
+      return;
+    }
     Linker linker = new Linker();
-    for (Loss loss : control.getLossesList()) {
+    for (Loss loss : losses) {
       if (loss.getCause() == Loss.Cause.WENT_BACK) {
         doubtRunsAround(loss.getEntity(), loss.getAfter());
       }
       listed.put(RepairNotes.placeOf(loss), loss);
       linker.link(loss);
     }
+  }
+
+  void replay(QueueControl control) {
+    list(control.getLossesList());
     for (Loss loss : control.getAcceptedLossesList()) {
       Notes.Place place = RepairNotes.placeOf(loss);
       // The operator's copy may be from before it was settled or withdrawn.

@@ -28,6 +28,11 @@ public final class Restored {
     return queues.all().stream().anyMatch(queue -> queue.database().getRestoreStage() == stage);
   }
 
+  /** Whether its rows are being read to learn what a restore or an override has lost. */
+  public static boolean isComparing(Database database) {
+    return mayBeAhead(database, /* partToken= */ 0);
+  }
+
   /** Whether the database may have a later update than a part with that token. */
   public static boolean mayBeAhead(Database database, long partToken) {
     boolean isRestored =
@@ -54,8 +59,8 @@ public final class Restored {
 
   /**
    * A log time that no lost past has reached, or 0 if there is none. It is the number that the
-   * tokens leap to, so no clock counts. That past's time began no higher than its tokens, and a leap
-   * of tokens makes at least 17 years of milliseconds.
+   * tokens leap to, so no clock counts. That past's time began no higher than its tokens, and a
+   * leap of tokens makes at least 17 years of milliseconds.
    */
   public static long leastTimeMillis(List<Database> databases) {
     return databases.stream().mapToLong(Restored::lostPastThrough).reduce(0, Math::max);

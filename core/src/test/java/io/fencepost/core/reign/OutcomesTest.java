@@ -50,11 +50,27 @@ final class OutcomesTest implements Caller {
   private Call write(String kind, String database) {
     Request.Builder request = Request.newBuilder().setEntity("patient/1");
     if (kind.equals("commit")) {
-      request.getCommitBuilder().setToken(1).addUpdatesBuilder().addPartsBuilder().setDatabase(database).setValue(VALUE);
+      request
+          .getCommitBuilder()
+          .setToken(1)
+          .addUpdatesBuilder()
+          .addPartsBuilder()
+          .setDatabase(database)
+          .setValue(VALUE);
     } else if (kind.equals("part")) {
-      request.getPatchBuilder().setIdempotencyKey("key").addPartsBuilder().setDatabase(database).setValue(VALUE);
+      request
+          .getPatchBuilder()
+          .setIdempotencyKey("key")
+          .addPartsBuilder()
+          .setDatabase(database)
+          .setValue(VALUE);
     } else {
-      request.getPatchBuilder().setIdempotencyKey("key").addEventsBuilder().setDatabase(database).setValue(VALUE);
+      request
+          .getPatchBuilder()
+          .setIdempotencyKey("key")
+          .addEventsBuilder()
+          .setDatabase(database)
+          .setValue(VALUE);
     }
     return Call.of(request.build(), this);
   }

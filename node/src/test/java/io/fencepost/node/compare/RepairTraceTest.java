@@ -39,6 +39,9 @@ class RepairTraceTest {
     run.sweep(/* restore= */ true);
 
     assertThat(traces()).extracting(RepairTrace::getAnyKey).containsExactly(ANY_KEY);
+    assertThat(traces().get(0).getLostList())
+        .containsExactly(
+            RepairTrace.Run.newBuilder().setThrough(database.row(ENTITY).getToken()).build());
   }
 
   @Test

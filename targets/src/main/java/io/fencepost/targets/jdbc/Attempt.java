@@ -159,7 +159,9 @@ final class Attempt {
     restores.requireRepaired();
     stamps.noteRows(connection, neverHadRows);
     GiveUpTraces.explain(connection, stamps.keys(), writes, answers);
-    stamps.keys().note(connection, passed);
+    LostRuns lostRuns = new LostRuns(connection, stamps.keys());
+    lostRuns.explain(writes, answers);
+    stamps.keys().note(connection, passed, lostRuns.leftBy(passed));
     if (passed.isEmpty()) {
       strategy.fence().syncAtCommit(connection);
     } else {

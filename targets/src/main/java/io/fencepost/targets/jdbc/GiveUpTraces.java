@@ -81,16 +81,20 @@ final class GiveUpTraces {
     return traces.hold(connection, blocks).noted().contains(true);
   }
 
+  /** The places of the writes that another may have offered, and whose tokens the fence has. */
+  static List<Integer> repeatsAmong(List<Write> writes, List<Answer> answers) {
+    return IntStream.range(0, writes.size())
+        .filter(i -> answers.get(i).getVerdict() == Answer.Verdict.STALE)
+        .filter(i -> writes.get(i).getMayBeRepeat())
+        .boxed()
+        .toList();
+  }
+
   /** Amends the answers to repeats whose tokens came without their data. */
   static void explain(
       Connection connection, KeySlots traces, List<Write> writes, List<Answer> answers)
       throws SQLException {
-    List<Integer> repeats =
-        IntStream.range(0, writes.size())
-            .filter(i -> answers.get(i).getVerdict() == Answer.Verdict.STALE)
-            .filter(i -> writes.get(i).getMayBeRepeat())
-            .boxed()
-            .toList();
+    List<Integer> repeats = repeatsAmong(writes, answers);
     KeySlots.Held givenUp =
         traces.hold(
             connection,

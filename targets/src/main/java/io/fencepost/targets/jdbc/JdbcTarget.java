@@ -393,6 +393,20 @@ public final class JdbcTarget implements StampedTarget {
     return calls.submit(connection -> marks.change(connection, changes));
   }
 
+  /** The runs are read last, so they include those of any repair whose token a row shows. */
+  @Override
+  public CompletableFuture<List<HeldRow>> readWithLosses(
+      List<String> entities, boolean withValues) {
+    return read(entities, withValues)
+        .thenCompose(
+            rows ->
+                calls.submit(
+                    connection -> {
+                      dialect.beginSnapshot(connection);
+                      return new LostRuns(connection, stamps.keys()).addedTo(rows);
+                    }));
+  }
+
   @Override
   public CompletableFuture<List<Boolean>> mayHaveHad(List<AskedKey> keys) {
     return calls.submit(

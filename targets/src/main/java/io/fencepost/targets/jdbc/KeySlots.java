@@ -23,6 +23,8 @@ import java.util.stream.Stream;
  * <p>The account may not delete there, so the slots are a hash table whose expired entries are
  * overwritten. A key has one slot on each level, and takes the first that is free. Each level is
  * twice as large as the last. Every transaction locks slots in rising order, so none deadlock.
+ *
+ * <p>A slot can also keep a <i>digit</i>, as an hour after the year 2089.
  */
 final class KeySlots {
   /**
@@ -34,8 +36,15 @@ final class KeySlots {
    */
   record Words(String onDuplicate, String offered, String hour) {}
 
+  /**
+   * @param isAge whether the hour counts from now
+   */
+  private record Offer(KeyTrace key, long hour, boolean isAge) {}
+
   static final int FIRST_SLOT = 1 << 30;
   static final int HOUR_BITS = 21;
+  static final int DIGIT_BITS = HOUR_BITS - 1;
+  private static final long HOUR_OF_DIGIT_0 = 1 << DIGIT_BITS;
 
   /** It holds the hour since which all keys are kept. */
   static final int SINCE = Integer.MAX_VALUE;
@@ -73,19 +82,27 @@ final class KeySlots {
     keepSince(connection, since, /* replacing= */ !hasTokens);
   }
 
-  /** In the transaction that applies the writes. It costs nothing if none leaves a trace. */
-  void note(Connection connection, List<Write> applied) throws SQLException {
-    List<KeyTrace> left =
-        Stream.concat(
-                applied.stream().flatMap(KeyAges::tracesOf),
-                applied.stream().flatMap(GiveUpTraces::leftBy))
-            .toList();
+  /**
+   * In the transaction that applies the writes. It costs nothing if none leaves a trace.
+   *
+   * @param digits by their hashes
+   */
+  void note(Connection connection, List<Write> applied, Map<Long, Integer> digits)
+      throws SQLException {
+    List<Offer> left = new ArrayList<>();
+    Stream.concat(
+            applied.stream().flatMap(KeyAges::tracesOf),
+            applied.stream().flatMap(GiveUpTraces::leftBy))
+        .forEach(key -> left.add(new Offer(key, KeyAges.hoursToKeep(key), /* isAge= */ true)));
+    digits.forEach(
+        (hash, digit) ->
+            left.add(new Offer(traceOf(hash), HOUR_OF_DIGIT_0 + digit, /* isAge= */ false)));
     for (int level = 0; exist && !left.isEmpty(); level++) {
       if (level == LEVELS) {
         keepSince(connection, words.hour(), /* replacing= */ true);
         return;
       }
-      left = offer(connection, left, level);
+      offer(connection, left, level);
     }
   }
 
@@ -118,25 +135,41 @@ final class KeySlots {
         Long.valueOf(KeyAges.ALWAYS).equals(slots.get(SINCE)));
   }
 
-  /** Returns the keys whose slot on that level is taken. */
-  private List<KeyTrace> offer(Connection connection, List<KeyTrace> keys, int level)
-      throws SQLException {
-    SortedMap<Integer, Long> offers = new TreeMap<>();
+  /** Those that are there, by their hashes. */
+  Map<Long, Integer> digits(Connection connection, List<Long> hashes) throws SQLException {
+    List<KeyTrace> keys = hashes.stream().map(KeySlots::traceOf).toList();
+    Map<Integer, Long> slots = exist ? search(connection, keys) : Map.of();
+    Map<Long, Integer> digits = new HashMap<>();
     for (KeyTrace key : keys) {
-      offers.put(slotOf(key, level), (fingerprintOf(key) << HOUR_BITS) + KeyAges.hoursToKeep(key));
+      lastHoursOf(slots, key)
+          .filter(hour -> hour >= HOUR_OF_DIGIT_0)
+          .forEach(hour -> digits.putIfAbsent(key.getHash(), (int) (hour - HOUR_OF_DIGIT_0)));
     }
-    for (List<Map.Entry<Integer, Long>> piece : Sql.pieces(List.copyOf(offers.entrySet()))) {
+    return digits;
+  }
+
+  private static KeyTrace traceOf(long hash) {
+    return KeyTrace.newBuilder().setHash(hash).build();
+  }
+
+  /** Leaves those in the list whose slot on that level is taken. */
+  private void offer(Connection connection, List<Offer> left, int level) throws SQLException {
+    SortedMap<Integer, Offer> offers = new TreeMap<>();
+    left.forEach(offer -> offers.put(slotOf(offer.key, level), offer));
+    for (List<Offer> piece : Sql.pieces(List.copyOf(offers.values()))) {
       List<Number> parameters = new ArrayList<>();
-      piece.forEach(offer -> parameters.addAll(List.of(offer.getKey(), offer.getValue())));
-      String rows = Sql.repeat("(?, ? + " + words.hour() + ")", piece.size());
+      for (Offer offer : piece) {
+        long number = (fingerprintOf(offer.key) << HOUR_BITS) + offer.hour;
+        parameters.addAll(List.of(slotOf(offer.key, level), number, offer.isAge ? 1 : 0));
+      }
+      String rows = Sql.repeat("(?, ? + ? * (" + words.hour() + "))", piece.size());
       Sql.queue(connection, Step.of(upsert(rows, isFreeOrSame), parameters));
     }
     Map<Integer, Long> slots = read(connection, offers.keySet().stream());
-    List<KeyTrace> left = keys.stream().filter(it -> !holds(slots, slotOf(it, level), it)).toList();
+    left.removeIf(offer -> holds(slots, slotOf(offer.key, level), offer.key));
     if (left.isEmpty() && !slots.containsKey(SINCE)) {
       keepSince(connection, words.hour(), /* replacing= */ false);
     }
-    return left;
   }
 
   private void keepSince(Connection connection, String hour, boolean replacing)

@@ -58,7 +58,7 @@ final class Group {
     return keys;
   }
 
-  /** Each entity's applied writes, from its first that was not an update with a part. */
+  /** Each entity's applied writes, from its first that was not a plain update with a part. */
   Collection<List<Write>> unusual() {
     return unusual.values();
   }
@@ -75,7 +75,9 @@ final class Group {
     if (write.hasKey() || write.hasRepairTrace()) {
       KeyAges.tracesOf(write).forEach(keys::add);
     }
-    if (write.getKind() != Write.Kind.UPDATE || unusual.containsKey(write.getEntity())) {
+    if (write.getKind() != Write.Kind.UPDATE
+        || write.hasRepairTrace()
+        || unusual.containsKey(write.getEntity())) {
       unusual.computeIfAbsent(write.getEntity(), entity -> new ArrayList<>()).add(write);
     }
     if (write.getKind() == Write.Kind.TOKEN_ONLY && write.getEventsCount() == 0) {

@@ -50,6 +50,7 @@ import org.rocksdb.WriteOptions;
  * history   writes applied after a group  → that group's {@link AppliedWrites}
  *           the empty key                 → {@link FenceState}, for its stamp and its pause
  *           one zero byte                 → {@link ShardMarks}
+ *           the byte 0xfd and an entity   → {@link StoreLosses}
  *           the byte 0xfe and an entity   → {@link DataTokens}
  *           from the byte 0xff on         → {@link StoreKeys}
  * </pre>
@@ -70,6 +71,7 @@ final class StoreFiles implements AutoCloseable {
   private final ColumnFamilyHandle history;
   private final StoreKeys keys;
   private final DataTokens dataTokens;
+  private final StoreLosses losses;
   private final HistoryMode mode;
   private final WriteOptions synced = new WriteOptions().setSync(true);
   private final ConfirmedMark confirmed;
@@ -95,6 +97,7 @@ final class StoreFiles implements AutoCloseable {
     this.history = families.get(1);
     this.keys = new StoreKeys(rocks, history);
     this.dataTokens = new DataTokens(rocks, history);
+    this.losses = new StoreLosses(rocks, history);
   }
 
   static StoreFiles open(Path data, HistoryMode mode) throws IOException {
@@ -131,6 +134,10 @@ final class StoreFiles implements AutoCloseable {
 
   StoreKeys keys() {
     return keys;
+  }
+
+  StoreLosses losses() {
+    return losses;
   }
 
   DataTokens dataTokens() {
@@ -175,6 +182,7 @@ final class StoreFiles implements AutoCloseable {
       keys.note(group.keys(), batch);
       for (List<Write> writes : group.unusual()) {
         dataTokens.note(writes, batch);
+        losses.note(writes, batch);
       }
       rocks.write(synced, batch);
       confirmed.write(rocks.getLatestSequenceNumber());
@@ -270,7 +278,7 @@ final class StoreFiles implements AutoCloseable {
         rocks.newIterator(history),
         Longs.toByteArray(from),
         (key, value) -> {
-          if (StoreKeys.owns(key) || DataTokens.owns(key)) {
+          if (StoreKeys.owns(key) || DataTokens.owns(key) || StoreLosses.owns(key)) {
             return List.of();
           }
           List<AppliedWrite> writes = AppliedWrites.parseFrom(value).getWritesList();

@@ -107,7 +107,9 @@ final class StoreService extends StoreGrpc.StoreImplBase {
                       .getOrDefault(entity, Row.NEVER_WRITTEN)
                       .held(entity, request.getWithValues());
               bytes += row.getSerializedSize();
-              rows.addRows(files.dataTokens().addedTo(row));
+              rows.addRows(
+                  files.dataTokens().addedTo(row).toBuilder()
+                      .addAllLost(files.losses().of(entity)));
             }
             if (bytes > Limits.MAX_MESSAGE_BYTES) {
               throw new IllegalStateException("The rows are too large to be read together.");

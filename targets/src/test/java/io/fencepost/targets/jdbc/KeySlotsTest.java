@@ -143,6 +143,22 @@ class KeySlotsTest extends OnEachServer implements KeepingKeys {
     }
   }
 
+  @Test
+  void aRepeatIsToldOfALostRunThatTakesOnlyAFewSlots() throws SQLException {
+    Target target = used();
+    assertApplies(target, keyed(2));
+    String count = "SELECT count(*) FROM %s WHERE slot >= %s".formatted(table, KeySlots.FIRST_SLOT);
+    long before = Long.parseLong(server.query(count).get(0));
+    Write.Builder repair = write("a", 987_654_321, 1).toBuilder().setKind(Write.Kind.RESTORE);
+    repair.getRepairTraceBuilder().setAnyKey(trace(1)).addLost(KeepingKeys.run(1, 987_654_321));
+    assertApplies(target, repair.build());
+
+    Write repeat = write("a", 7, 1).toBuilder().setMayBeRepeat(true).build();
+    assertThat(target.apply(List.of(repeat)).join().get(0).getLostList())
+        .isEqualTo(repair.getRepairTrace().getLostList());
+    assertThat(server.query(count)).containsExactly(Long.toString(before + 4));
+  }
+
   private Target used() {
     Target target = connectAs(new Owner(7, 1));
     assertApplies(target, write("a", 1, 0));
