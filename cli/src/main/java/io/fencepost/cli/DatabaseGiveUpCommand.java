@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import io.fencepost.protocol.Stake;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.QueueControl;
 import java.util.concurrent.Callable;
@@ -13,13 +14,16 @@ import picocli.CommandLine.Parameters;
     name = "give-up",
     description = {
       "Gives up one update that a database rejected or keeps failing at, so that the entity's later updates go on.",
-      "The database gets that update's token without its data. The coordinator's record keeps the value, so the two differ until the entity's next update for this database. Who gave it up, when and why stay listed in `database parked --given-up`.",
+      "The database gets that update's token without its part or its events. To keep the events, use `database reconcile` instead. The coordinator's record keeps the value, so the two differ until the entity's next update for this database. Who gave it up, when and why stay listed in `database parked --given-up`.",
       "It cannot be undone, and running it twice does no more than once. It exits with 1 if that update is not parked as REJECTED, CONFLICT, UNDECIDED or FAILING, or if no leader answered."
     },
     footerHeading = "%nExample:%n",
     footer =
         "  fencepost database give-up pharmacy patient-17 --token 1042 --reason 'Dose entered in the wrong unit' --yes")
 final class DatabaseGiveUpCommand implements Callable<Integer> {
+  private static final String AT_STAKE =
+      " EVENTS THAT WOULD NEVER RUN: %d. If only its part is wrong, correct that and run `fencepost database reconcile %s ENTITY`, which keeps them.";
+
   @Mixin private Endpoints endpoints;
 
   @Parameters(index = "0", paramLabel = "NAME")
@@ -56,15 +60,19 @@ final class DatabaseGiveUpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    if (!yes) {
-      throw new IllegalArgumentException(
-          "%1$s would never get the data of update %2$d of %3$s. To deliver it after all, repair the database and run `fencepost database retry %1$s`. To give it up, add --yes."
-              .formatted(name, token, entity));
-    }
     GiveUp.Builder wish =
         GiveUp.newBuilder().setEntity(entity).setToken(token).setBy(by).setReason(reason);
     try (ParkingCalls calls = new ParkingCalls(endpoints, name)) {
+      long events = calls.stakeOf(entity, token).map(Stake::getEvents).orElse(0L);
+      if (!yes) {
+        throw new IllegalArgumentException(
+            "%1$s would never get the data of update %2$d of %3$s.%4$s To deliver it after all, repair the database and run `fencepost database retry %1$s`. To give it up, add --yes."
+                .formatted(name, token, entity, events == 0 ? "" : AT_STAKE.formatted(events, name)));
+      }
       calls.tellOwner(entity, QueueControl.newBuilder().setGiveUp(wish));
+      if (events > 0) {
+        System.err.printf("EVENTS THAT NEVER RUN: %d. Send again those that are still wanted.%n", events);
+      }
     }
     System.err.printf(
         "Update %d of %s is given up: %s gets its token without its data. The coordinator's record keeps the value, and later updates build on it, so correct it there if it is wrong.%n",

@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import io.fencepost.protocol.Stake;
 import com.google.common.base.CharMatcher;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.GiveUp;
@@ -31,7 +32,15 @@ final class DatabaseParkedCommand implements Callable<Integer> {
   private static final CharMatcher UNPRINTABLE =
       CharMatcher.javaIsoControl().or(CharMatcher.whitespace());
 
-  record Parked(String entity, String reason, long token, long databaseToken, String message) {}
+  /**
+   * @param events those of the parked update itself
+   */
+  record Parked(String entity, String reason, long token, long databaseToken, long events, long laterUpdates, long laterEvents, String message) {
+    static Parked of(ParkedChain chain, ParkedPage page) {
+      Stake stake = page.getStakesOrDefault(chain.getEntity(), Stake.getDefaultInstance());
+      return new Parked(chain.getEntity(), chain.getReason().name(), chain.getToken(), chain.getDatabaseToken(), stake.getEvents(), stake.getLaterUpdates(), stake.getLaterEvents(), chain.getMessage());
+    }
+  }
 
   record GivenUp(String entity, long token, String at, String by, String reason, String message) {}
 
@@ -56,24 +65,19 @@ final class DatabaseParkedCommand implements Callable<Integer> {
         if (givenUp) {
           printGivenUp(all.getGivenUpList());
         } else {
-          printParked(all.getParkedList());
+          printParked(all.build());
         }
       }
     }
     return ExitCode.OK;
   }
 
-  private void printParked(List<ParkedChain> chains) {
+  private void printParked(ParkedPage all) {
+    List<ParkedChain> chains = all.getParkedList();
     List<Parked> rows =
         chains.stream()
             .map(
-                it ->
-                    new Parked(
-                        it.getEntity(),
-                        it.getReason().name(),
-                        it.getToken(),
-                        it.getDatabaseToken(),
-                        it.getMessage()))
+                it -> Parked.of(it, all))
             .sorted(Comparator.comparing(Parked::entity))
             .toList();
     TextTable table = new TextTable("ENTITY", "REASON", "TOKEN>", "DATABASE'S TOKEN>", "MESSAGE");
@@ -87,6 +91,11 @@ final class DatabaseParkedCommand implements Callable<Integer> {
     }
     print(rows, table);
     System.err.printf("Parked entities: %d.%n", rows.size());
+    printEvents(rows);
+    if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.REJECTED)) {
+      System.err.printf(
+          "If a rejected part is wrong, commit the correction, and run `fencepost database reconcile %s ENTITY` to see it and keep it. Its events then run.%n", name);
+    }
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.UNADOPTED_ROW)) {
       System.err.printf(
           "To see a row that was never adopted, and decide, run `fencepost database reconcile %s ENTITY`.%n",
@@ -118,6 +127,16 @@ final class DatabaseParkedCommand implements Callable<Integer> {
       System.err.printf(
           "Once the database is put right, run `fencepost database retry %s`. For an update that it must never take, see `fencepost database give-up --help`.%n",
           name);
+    }
+  }
+
+  private static void printEvents(List<Parked> rows) {
+    List<Parked> some = rows.stream().filter(it -> it.events() + it.laterEvents() > 0).toList();
+    if (!some.isEmpty()) {
+      TextTable table = new TextTable("ENTITY", "EVENTS OF THE PARKED UPDATE>", "EVENTS BEHIND IT>");
+      some.forEach(it -> table.add(it.entity(), Long.toString(it.events()), Long.toString(it.laterEvents())));
+      System.err.printf(
+          "These have events that wait. `reconcile` lets them run, and `give-up` drops those of its update.%n%s", table);
     }
   }
 

@@ -36,11 +36,10 @@ import picocli.CommandLine.Parameters;
     name = "reconcile",
     description = {
       "Settles one entity, or all, whose row and part have gone different ways: the row is ahead,"
-          + " was never adopted, was changed by someone else, or conflicts with another row.",
+          + " was never adopted, or was changed by someone else, or the database refuses an update.",
       "It prints both sides as JSON, and without a decision changes nothing. `--keep part`"
           + " overwrites the row, and delivers the queued updates that the database can still take."
-          + " `--keep row` and `--value` make a new part, AND THE UPDATES THAT WERE QUEUED BEFORE IT"
-          + " NEVER REACH THE DATABASE. Whatever is passed over is printed, and stays listed in"
+          + " `--keep row` and `--value` make a new part, AND THE PARTS THAT WERE QUEUED BEFORE IT" + " NEVER REACH THE DATABASE, though their events do. Whatever is passed over is printed, and stays listed in"
           + " `database lost`. It is safe to interrupt, and to run again."
     },
     exitCodeListHeading = "%nExit codes:%n",
@@ -67,6 +66,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
               "unadopted-row", Reason.UNADOPTED_ROW,
               "row-changed", Reason.ROW_CHANGED,
               "conflict", Reason.CONFLICT,
+"rejected", Reason.REJECTED,
               "behind", Reason.DATABASE_BEHIND));
 
   private enum Side {
@@ -108,7 +108,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "REASON",
       description =
-          "With --all, only these: ahead, unadopted-row, row-changed, conflict, behind. Default: the"
+          "With --all, only these: ahead, unadopted-row, row-changed, conflict, rejected, behind. Default: the"
               + " first three, and conflict unless the row is kept. `behind` is for what a resync lists as rejected.")
   private List<String> reasonNames = List.of();
 
@@ -169,8 +169,9 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     } else if (all && decision != null && decision.bridge) {
       reasons.retainAll(Set.of(Reason.DATABASE_AHEAD));
     } else if (all) {
-      // A resync mends what is behind, and the row of a conflict holds nothing of its own.
-      reasons.remove(Reason.DATABASE_BEHIND);
+      // A resync mends what is behind, and a retry what was rejected through the database's fault.
+      // The row of a conflict holds nothing of its own.
+      reasons.removeAll(Set.of(Reason.DATABASE_BEHIND, Reason.REJECTED));
       reasons.removeIf(it -> it == Reason.CONFLICT && keepsRow());
     }
     return reasons;
@@ -335,7 +336,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     if (!lines.isEmpty()) {
       System.err.print(Losses.table(lines));
       System.err.printf(
-          "%1$s never gets those updates. `fencepost database lost %1$s` keeps the list.%n", name);
+          "%1$s never gets those updates, but their events have run, unless a line counts them. `fencepost database lost %1$s` keeps the list.%n", name);
     }
   }
 

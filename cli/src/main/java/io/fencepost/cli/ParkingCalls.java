@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import io.fencepost.protocol.Stake;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.ControlRequest;
 import io.fencepost.protocol.GiveUp;
@@ -42,6 +43,20 @@ final class ParkingCalls implements AutoCloseable {
       take.accept(all);
       hash = all.getRange().getUntil();
     }
+  }
+
+  /** What waits in that entity's queue, if it is parked at that token. */
+  Optional<Stake> stakeOf(String entity, long token) throws InterruptedException {
+    ListParkedRequest.Builder request =
+        ListParkedRequest.newBuilder().setDatabase(database).setEntity(entity);
+    ParkedPage page =
+        askOwner(
+            KeyHash.of(entity),
+            (address, shard) -> links.parking(address).listParked(request.setShard(shard.id()).build()));
+    return page.getParkedList().stream()
+        .filter(it -> it.getToken() == token)
+        .findAny()
+        .map(it -> page.getStakesOrDefault(entity, Stake.getDefaultInstance()));
   }
 
   /** Sends it again if the answer is lost, so it must be harmless to repeat. */

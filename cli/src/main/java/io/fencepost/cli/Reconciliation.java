@@ -43,6 +43,10 @@ final class Reconciliation {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration ARRIVAL_PATIENCE = Duration.ofSeconds(5);
   private static final long PAUSE_MILLIS = 200;
+
+  /** The database has refused a queued update, and the row holds nothing of its own. */
+  static final Set<Reason> REFUSALS = Set.of(Reason.REJECTED, Reason.CONFLICT);
+
   private static final String ON_THE_WAY = "Its updates are still on the way. Run this again.";
 
   /** It is not renewed, so that a database which hangs holds no update up for longer. */
@@ -127,7 +131,7 @@ final class Reconciliation {
   }
 
   /**
-   * A changed row or a conflict shows only once an update that is on the way has been parked for
+   * A changed row or a refusal shows only once an update that is on the way has been parked for
    * it. So those that lag are looked at again, for a few seconds.
    *
    * @return the entities that have one of the reasons, and those that still {@link #awaitsVerdict}
@@ -154,7 +158,7 @@ final class Reconciliation {
   /** A busy entity may always lag, but one that has had an update since is not held back. */
   boolean awaitsVerdict(ComparedEntity found) {
     return found.getStanding() == Standing.LAGGING
-        && (reasons.contains(Reason.ROW_CHANGED) || reasons.contains(Reason.CONFLICT))
+        && (reasons.contains(Reason.ROW_CHANGED) || REFUSALS.stream().anyMatch(reasons::contains))
         && laggedAt.computeIfAbsent(found.getEntity(), it -> found.getDatabaseToken())
             == found.getDatabaseToken();
   }
@@ -229,17 +233,17 @@ final class Reconciliation {
     return whys;
   }
 
-  /** A conflict was with a queued update, so offering that again is its courier's job. */
+  /** A refusal was of a queued update, so offering that again is its courier's job. */
   private void keepPartOf(List<String> entities, Choice part) throws InterruptedException {
     List<String> refused = new ArrayList<>();
     List<String> toDecide =
         new ArrayList<>(entities.stream().filter(decided::containsKey).toList());
     List<String> undecided = entities.stream().filter(it -> !decided.containsKey(it)).toList();
-    Set<Reason> gentle = Sets.difference(reasons, Set.of(Reason.CONFLICT));
+    Set<Reason> gentle = Sets.difference(reasons, REFUSALS);
     for (ComparedEntity found : repair(Step.KEEP_PART, undecided, gentle)) {
       if (found.getStanding() == Standing.AHEAD && found.getDatabaseToken() >= found.getToken()) {
         toDecide.add(found.getEntity());
-      } else if (found.getStanding() == Standing.REJECTED || found.getReason() == Reason.CONFLICT) {
+      } else if (found.getStanding() == Standing.REJECTED || REFUSALS.contains(found.getReason())) {
         refused.add(found.getEntity());
       } else if (isOpen(found)) {
         leave(found, "", /* mayPass= */ true);
@@ -249,7 +253,7 @@ final class Reconciliation {
     }
     for (ComparedEntity found : repair(Step.PASS_OVER, refused, reasons)) {
       // A node goes past a part with events only for a decision, which lets those events run.
-      if (found.getStoppedBy().getReason() == Reason.CONFLICT
+      if (REFUSALS.contains(found.getStoppedBy().getReason())
           && found.getStoppedBy().getToken() < found.getToken()) {
         toDecide.add(found.getEntity());
       } else if (isOpen(found)) {
@@ -383,7 +387,7 @@ final class Reconciliation {
       throws InterruptedException {
     List<ComparedEntity> found =
         steps.onceDelivered(
-            steps.ask(step, entities, wanted), Set.of(Reason.REJECTED, Reason.CONFLICT));
+            steps.ask(step, entities, wanted), REFUSALS);
     if (found.stream().anyMatch(ReconcileCalls::awaitsCourier) && steps.isPaused()) {
       awaitsResuming = true;
       return found.stream().filter(it -> !ReconcileCalls.awaitsCourier(it)).toList();

@@ -361,6 +361,8 @@ public final class Shard {
     String after = request.getAfterEntity();
     if (request.getGivenUp()) {
       page.addAllGivenUp(queue.givenUp().after(after, request.getAfterToken(), PARKED_PER_PAGE));
+    } else if (!request.getEntity().isEmpty()) {
+      queue.backlog().parkedChain(request.getEntity()).ifPresent(page::addParked);
     } else {
       page.addAllParked(queue.backlog().parkedChainsAfter(after, PARKED_PER_PAGE));
     }

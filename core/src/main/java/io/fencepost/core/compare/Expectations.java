@@ -1,5 +1,6 @@
 package io.fencepost.core.compare;
 
+import io.fencepost.protocol.ParkedPage;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.courier.Courier;
@@ -180,6 +181,15 @@ public final class Expectations {
                   .forEach(update -> couriers.apply(queue).expectRestores(update.token()));
               fulfil(answer, found);
             });
+    return answer;
+  }
+
+  /** The page, or its beginning, with what waits behind each of its chains. */
+  public CompletableFuture<ParkedPage> withStakes(String database, ParkedPage page) {
+    ApplyQueue queue = queue(database);
+    List<QueueEntry> line = queue.line().between(0, queue.line().end());
+    CompletableFuture<ParkedPage> answer = promise();
+    ports.fetchers().run(() -> Stakes.addTo(page, queue, line), found -> fulfil(answer, found));
     return answer;
   }
 

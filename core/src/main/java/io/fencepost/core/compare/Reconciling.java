@@ -20,6 +20,9 @@ public record Reconciling(Database database, Function<Pair, SeenRow> shown) {
   private static final String NO_STATE =
       "The row that its queued events should find cannot be made. Decide with --value.";
 
+  private static final String ONLY_EVENTS =
+      "Only events are queued, and no part can stand for the one that is refused. Mend the database and retry it, or give it up.";
+
   /** The token above which {@link #passOver} needs the next part to be looked for. */
   public static long belowLatestPart(Pair pair) {
     return Math.max(pair.held(), pair.expected.valueToken() - 1);
@@ -46,9 +49,11 @@ public record Reconciling(Database database, Function<Pair, SeenRow> shown) {
   }
 
   public Optional<Repair> passOver(Pair pair, NextUpdate next) {
-    return next.update().isPresent()
-        ? ifShown(planFor(pair, next).deciding())
-        : keepPart(pair, next);
+    if (next.update().isPresent()) {
+      return ifShown(planFor(pair, next).deciding());
+    }
+    boolean isRefused = pair.hasAnyOf(List.of(Reason.CONFLICT, Reason.REJECTED));
+    return isRefused && next.firstEvents().isPresent() ? pair.leave(ONLY_EVENTS) : keepPart(pair, next);
   }
 
   /** Where the updates before a decision are free to arrive, they are left to do so. */

@@ -58,6 +58,14 @@ final class OperatorCalls {
   }
 
   CompletableFuture<Optional<ParkedPage>> listParked(ListParkedRequest request) {
-    return CompletableFuture.supplyAsync(() -> shard.listParked(request), lane);
+    return CompletableFuture.supplyAsync(() -> withStakes(request), lane).thenCompose(page -> page);
+  }
+
+  private CompletableFuture<Optional<ParkedPage>> withStakes(ListParkedRequest request) {
+    Optional<ParkedPage> page = shard.listParked(request);
+    return page.filter(it -> it.getParkedCount() > 0)
+        .flatMap(it -> shard.expectations().map(all -> all.withStakes(request.getDatabase(), it)))
+        .map(counted -> counted.handle((found, deposed) -> Optional.ofNullable(found)))
+        .orElse(CompletableFuture.completedFuture(page));
   }
 }

@@ -43,6 +43,35 @@ class EventRepairTest {
     return ComparerTest.seeds();
   }
 
+  @Test
+  void aRejectedPartIsSettledWithItsEventsIntact() {
+    Run run = quiet(1);
+    PaperDatabase database = run.shards.database;
+    database.rejects = write -> write.getValue().equals(json(1));
+    long wrong = update(run, json(1), false);
+    long order = update(run, json(1), true);
+    update(run, json(2), false);
+    assertThat(reconcile(run, Step.LOOK, ENTITY, Reason.REJECTED).getReason()).isEqualTo(Reason.REJECTED);
+
+    assertThat(decide(run, json(9), Reason.REJECTED)).isTrue();
+    reconcile(run, Step.FINISH, ENTITY, Reason.REJECTED);
+    run.drain();
+
+    assertOnlyTheDecisionWasWritten(database);
+    assertThat(eventsOf(ENTITY, database.history)).containsExactly(order);
+    assertThat(isListed(ENTITY, wrong, losses(run))).isTrue();
+  }
+
+  @Test
+  void anEventThatIsItselfRejectedIsNotCalledSettled() {
+    Run run = quiet(1);
+    run.shards.database.rejects = write -> write.getEventsCount() > 0;
+    update(run, null, true);
+
+    assertThat(reconcile(run, Step.PASS_OVER, ENTITY, Reason.REJECTED).getStanding()).isEqualTo(Standing.LEFT);
+    assertThat(losses(run)).isEmpty();
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void rivalResyncsRunEveryQueuedEventOnceAndListThoseThatTheDatabaseLost(int seed) {
@@ -275,8 +304,12 @@ class EventRepairTest {
     return List.copyOf(run.saved.get(ENTITY)).get(before);
   }
 
-  /** Returns whether the decision could be committed. */
   private static boolean decide(Run run, ByteString value) {
+    return decide(run, value, Reason.DATABASE_AHEAD);
+  }
+
+  /** Returns whether the decision could be committed. */
+  private static boolean decide(Run run, ByteString value, Reason reason) {
     List<Response> answers = new ArrayList<>();
     run.shards.send(
         Run.request(ENTITY).setLock(Lock.newBuilder().setLeaseMs(60_000)), answers::add);
@@ -287,7 +320,7 @@ class EventRepairTest {
             .setDatabase(DATABASE)
             .setStep(Step.PREPARE)
             .addEntities(RepairTest.asShown(run, ENTITY).setToken(token))
-            .addReasons(Reason.DATABASE_AHEAD)
+            .addReasons(reason)
             .build();
     if (!ask(run, KeyHash.of(ENTITY), it -> it.reconcile(prepare)).getEntities(0).getPrepared()) {
       return false;
