@@ -336,7 +336,7 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     if (!lines.isEmpty()) {
       System.err.print(Losses.table(lines));
       System.err.printf(
-          "%1$s never gets those updates, but their events have run, unless a line counts them. `fencepost database lost %1$s` keeps the list.%n", name);
+          "%1$s never gets those updates. Of those marked `partly`, the events have run or the value was restored. `fencepost database lost %1$s` keeps the list.%n", name);
     }
   }
 

@@ -26,6 +26,7 @@ final class Losses {
    * @param updates how many they are, if that is known
    * @param events how many events of updates that were passed over did not run, if any
    * @param unsure whether they may have arrived all the same
+   * @param partly whether their events have run, or their values were restored
    */
   record Line(
       String entity,
@@ -35,7 +36,8 @@ final class Losses {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long updates,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long events,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unsure,
-      String at) {}
+@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean partly,
+ String at) {}
 
   /**
    * @param entities how many have lost updates that no operator decided against
@@ -129,7 +131,7 @@ final class Losses {
     for (Line line : lines) {
       table.add(
           line.entity(),
-          line.cause() + (line.unsure() ? " (unsure)" : ""),
+          line.cause() + (line.unsure() ? " (unsure)" : line.partly() ? " (partly)" : ""),
           Long.toString(line.after()),
           Long.toString(line.through()),
           (line.updates() == null ? "1 or more" : "%,d".formatted(line.updates()))
@@ -157,7 +159,7 @@ final class Losses {
               .clearEvents()
               .clearAtMs()
               .clearAttempt()
-              .clearUnsure()
+              .clearUnsure().clearPartly()
               .build();
       byStart.merge(
           start,
@@ -176,7 +178,6 @@ final class Losses {
         loss.getThrough(),
         loss.getUpdates() == 0 ? null : loss.getUpdates(),
         loss.getEvents() == 0 ? null : loss.getEvents(),
-        loss.getUnsure(),
-        Instant.ofEpochMilli(loss.getAtMs()).toString());
+        loss.getUnsure(), loss.getPartly(), Instant.ofEpochMilli(loss.getAtMs()).toString());
   }
 }

@@ -53,7 +53,7 @@ final class ReconcileTest {
 
       assertThat(deciding.get().assertSucceeded().err())
           .as("What was passed over")
-          .containsPattern("a +passed_over +\\d+ +" + version + " +1 ");
+          .containsPattern("a +passed_over \\(partly\\) +\\d+ +" + version + " +1 ");
       eventually().until(() -> cluster.completeStatusOf("billing").pending() == 0);
       assertThat(charges(server)).as("The charges after a decision").containsExactly(1, 300, 400);
       assertThat(numbers(server, "SELECT n FROM account")).containsExactly(20);

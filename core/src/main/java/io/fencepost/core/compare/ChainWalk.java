@@ -1,5 +1,9 @@
 package io.fencepost.core.compare;
 
+import java.io.IOException;
+import io.fencepost.protocol.JsonTrees;
+import io.fencepost.core.base.Json;
+import com.google.protobuf.ByteString;
 import io.fencepost.core.compare.NextUpdate.Passed;
 import io.fencepost.core.compare.NextUpdate.Search;
 import io.fencepost.core.state.ApplyQueue;
@@ -20,6 +24,8 @@ final class ChainWalk implements Predicate<QueueEntry> {
   private long reached;
   private long confirmed;
   private Passed before = Passed.NONE;
+  private Passed beforeLastPart = Passed.NONE;
+  private @Nullable QueueEntry lastPart;
   private @Nullable QueueEntry firstEvents;
   private @Nullable QueueEntry found;
 
@@ -66,18 +72,41 @@ final class ChainWalk implements Predicate<QueueEntry> {
     long above = entry.events().isEmpty() ? search.above() : search.held();
     if (!entry.keepsValue() && entry.token() > above && entry.token() >= lastDecision) {
       found = entry;
+      if (entry.token() == lastDecision && lastPart != null && isSame(lastPart.value(), entry.value())) {
+        standFor(lastPart, entry);
+      }
     } else if (!decisions.contains(entry.token())) {
       pass(entry);
+    }
+  }
+
+  /** A decision for the newest part delivers that. Where later events go first, its token is early. */
+  private void standFor(QueueEntry part, QueueEntry decision) {
+    boolean isEarly = firstEvents != null && firstEvents.token() > part.token();
+    before = isEarly ? beforeLastPart.andPartly(part) : beforeLastPart.andRestored(part, queue.database());
+    found = firstEvents == null ? decision.withKeyOf(part) : decision;
+  }
+
+  private static boolean isSame(ByteString one, ByteString other) {
+    try {
+      return one.equals(other)
+          || (!one.isEmpty() && !other.isEmpty()
+              && Math.max(Json.containersIn(one), Json.containersIn(other)) <= JsonTrees.MAX_CONTAINERS
+              && Json.parseUnambiguous(one).equals(Json.parseUnambiguous(other)));
+    } catch (IOException | NumberFormatException unreadable) {
+      return false;
     }
   }
 
   private void pass(QueueEntry entry) {
     if (entry.token() <= search.held()) {
       // A database that is ahead may have had it in a past that the cluster has lost.
-      before = before.and(entry, /* belowHeld= */ true);
+      before = before.andBelowHeld(entry);
       return;
     }
     if (!entry.keepsValue()) {
+      lastPart = entry;
+      beforeLastPart = before;
       before = before.and(entry);
     }
     if (firstEvents == null && !entry.events().isEmpty()) {

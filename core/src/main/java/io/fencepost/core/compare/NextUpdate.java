@@ -1,5 +1,7 @@
 package io.fencepost.core.compare;
 
+import io.fencepost.protocol.OwnStatements;
+import io.fencepost.protocol.Database;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
@@ -48,27 +50,45 @@ public record NextUpdate(
    *
    * @param events how many of their events do not run
    * @param beginsBelowHeld whether the database has the token of the first, or a higher one
-   * @param earlier the run before this one. The updates between the two are not passed over
+   * @param partly whether something of each arrives all the same
+   * @param earlier the run before this one
    */
   public record Passed(
       long updates,
       long after,
       long through,
       long events,
-      boolean beginsBelowHeld,
-      @Nullable Passed earlier) {
-    public static final Passed NONE = new Passed(0, 0, 0, 0, false, null);
+      boolean beginsBelowHeld, boolean partly, @Nullable Passed earlier) {
+    public static final Passed NONE = new Passed(0, 0, 0, 0, false, false, null);
 
-    /** With a later update of the entity. */
+    /** With a later update of the entity, whose events run. */
     public Passed and(QueueEntry entry) {
-      return and(entry, /* belowHeld= */ false);
+      return and(entry, /* belowHeld= */ false, /* arrivesPartly= */ !entry.events().isEmpty());
     }
 
-    Passed and(QueueEntry entry, boolean belowHeld) {
+    /** With one that the database can no longer take. */
+    Passed andBelowHeld(QueueEntry entry) {
+      return and(entry, /* belowHeld= */ true, /* arrivesPartly= */ false);
+    }
+
+    /** With one whose value becomes the state. Only a {@code write} can do more than that. */
+    Passed andRestored(QueueEntry entry, Database database) {
+      OwnStatements own = database.getJdbc().getStatements();
+      boolean isAllDone =
+          own.getWrite().strip().equals(own.getRestore().strip())
+              || (entry.value().isEmpty() && !own.getDelete().isBlank());
+      return isAllDone ? this : andPartly(entry);
+    }
+
+    Passed andPartly(QueueEntry entry) {
+      return and(entry, /* belowHeld= */ false, /* arrivesPartly= */ true);
+    }
+
+    private Passed and(QueueEntry entry, boolean belowHeld, boolean arrivesPartly) {
       int unrun = belowHeld ? entry.events().size() : 0;
-      return updates > 0 && entry.previous() == through
-          ? new Passed(updates + 1, after, entry.token(), events + unrun, beginsBelowHeld, earlier)
-          : new Passed(1, entry.previous(), entry.token(), unrun, belowHeld, this);
+      return updates > 0 && entry.previous() == through && (beginsBelowHeld || arrivesPartly == partly)
+          ? new Passed(updates + 1, after, entry.token(), events + unrun, beginsBelowHeld, partly, earlier)
+          : new Passed(1, entry.previous(), entry.token(), unrun, belowHeld, arrivesPartly, this);
     }
 
     /** This and the earlier runs, latest first. */

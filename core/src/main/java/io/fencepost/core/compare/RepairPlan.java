@@ -67,9 +67,8 @@ record RepairPlan(Pair pair, NextUpdate next, Database database, CompareRequest 
    */
   Repair deciding() {
     QueueEntry update = next.update().orElseThrow();
-    boolean isPassedOver =
-        !next.isDecision() && update.events().isEmpty() && database.getJdbc().hasStatements();
-    Passed passed = isPassedOver ? next.before().and(update) : next.before();
+    boolean isOnlyRestored = !next.isDecision() && update.events().isEmpty();
+    Passed passed = isOnlyRestored ? next.before().andRestored(update, database) : next.before();
     return hasEvents()
         ? leavingTo(update, Manner.DECIDES, passed)
         : setting(update.value(), update.token(), Optional.empty(), passed);
@@ -222,7 +221,7 @@ record RepairPlan(Pair pair, NextUpdate next, Database database, CompareRequest 
       losses.add(
           loss(Loss.Cause.PASSED_OVER, run.after(), run.through())
               .setUpdates(run.updates())
-              .setEvents(run.events())
+              .setEvents(run.events()).setPartly(run.partly())
               .setUnsure(run.beginsBelowHeld())
               .build());
     }

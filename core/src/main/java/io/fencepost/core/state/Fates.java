@@ -105,7 +105,7 @@ public final class Fates {
   /** As far as those runs tell. */
   public static Fate among(List<Loss> runs, Span span) {
     for (Loss run : runs) {
-      if (span.isWithin(run) && !run.getUnsure()) {
+      if (span.isWithin(run) && !run.getUnsure() && !run.getPartly()) {
         return run.getCause() == Loss.Cause.GIVEN_UP ? Fate.GIVEN_UP : Fate.LOST;
       }
     }

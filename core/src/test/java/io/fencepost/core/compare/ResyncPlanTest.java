@@ -159,7 +159,7 @@ class ResyncPlanTest {
   void whatMayHaveArrivedBeforeAnOverrideIsNotLostForSure() {
     row.setToken(7);
     queue(part(11), List.of());
-    var passed = NextUpdate.Passed.NONE.and(part(6), /* belowHeld= */ true).and(part(10));
+    var passed = NextUpdate.Passed.NONE.andBelowHeld(part(6)).and(part(10));
     next = new NextUpdate(next.update(), true, passed, Optional.empty(), 0);
 
     assertThat(new RepairPlan(pair(), next, database.build(), word.build()).deciding().losses())

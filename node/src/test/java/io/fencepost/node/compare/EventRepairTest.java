@@ -44,6 +44,23 @@ class EventRepairTest {
   }
 
   @Test
+  void anUpdateWhoseValueADecisionDeliversIsNotListedAndOneWhoseEventsRunIsMarked() {
+    Run run = quiet(1);
+    run.shards.database.rejects = write -> write.getValue().equals(json(1));
+    long wrong = update(run, json(1), false);
+    long order = update(run, json(1), true);
+    update(run, json(9), false);
+
+    decide(run, json(9).concat(ByteString.copyFromUtf8(" ")), Reason.REJECTED);
+    reconcile(run, Step.FINISH, ENTITY, Reason.REJECTED);
+    run.drain();
+
+    assertThat(losses(run))
+        .extracting(Loss::getThrough, Loss::getUpdates, Loss::getPartly)
+        .containsExactlyInAnyOrder(tuple(wrong, 1L, false), tuple(order, 1L, true));
+  }
+
+  @Test
   void aRejectedPartIsSettledWithItsEventsIntact() {
     Run run = quiet(1);
     PaperDatabase database = run.shards.database;
