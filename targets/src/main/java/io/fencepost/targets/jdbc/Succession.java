@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 /**
  * Gives a transaction's writes the effects that they would have one after another. For each in turn
  * it checks that the row is still the one that was judged, advances the token, writes the part,
- * reads it back and runs the events. All of that is only queued, and fails when the answers come.
+ * reads it back and runs the events. Those of a deletion run before it, while their row is there. All of that is only queued, and fails when the answers come.
  *
  * <p>Neighbours without events may take those steps together, in {@link Rounds}, where the table's
  * {@link SideEffects} allow it. See journal/batches-in-succession.md.
@@ -165,17 +165,26 @@ final class Succession {
     restores.requireUnchanged(unsure);
     List<Write> passing = passedAmong(writes);
     tokens.advance(connection, passing);
+    runEvents(passing, Succession::isDeletion);
     List<Write> changing = writes.stream().filter(withData::contains).toList();
     if (!changing.isEmpty()) {
       rows.write(changing);
       isJustRead = changing.stream().map(Write::getEntity).collect(toSet())::contains;
     }
+    runEvents(passing, write -> !isDeletion(write));
+  }
+
+  private void runEvents(List<Write> passing, Predicate<Write> isDue) throws SQLException {
     for (Write write : passing) {
-      if (write.getEventsCount() > 0) {
+      if (write.getEventsCount() > 0 && isDue.test(write)) {
         events.run(connection, write);
         isJustRead = entity -> false;
       }
     }
+  }
+
+  private static boolean isDeletion(Write write) {
+    return write.getValue().isEmpty() && write.getKind() != Write.Kind.TOKEN_ONLY;
   }
 
   private List<Write> passedAmong(List<Write> writes) {

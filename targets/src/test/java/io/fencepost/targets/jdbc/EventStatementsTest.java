@@ -72,6 +72,24 @@ class EventStatementsTest extends OnEachServer {
   }
 
   @Test
+  void oneUpdateDeletesARowAndItsChildren() {
+    server.execute("CREATE TABLE orders (id varchar(8), FOREIGN KEY (id) REFERENCES wards (id))");
+    Target target =
+        connect(
+            "{columns: {table: wards, key_column: id, fields: {bed: ''}}, events: {charge: 'INSERT INTO orders VALUES (:entity)', erase: 'DELETE FROM orders WHERE id = :entity'}}");
+
+    assertThat(
+            verdicts(
+                target,
+                withPart("a", 1, 0, "10", charge(1)),
+                withPart("b", 2, 0, "20", charge(1)),
+                withPart("a", 3, 1, "", event("erase", 0))))
+        .containsOnly(APPLIED);
+
+    assertThat(server.query("SELECT id FROM wards UNION ALL SELECT id FROM orders")).containsExactly("b", "b");
+  }
+
+  @Test
   void anEventDoesNotRunAgainWhenTheTableOfItsTokenIsPutAway() {
     Write charge = onlyEvents("a", 1, 0, charge(1));
     offer(connect(Way.READY_MADE.options), charge);
@@ -118,7 +136,7 @@ class EventStatementsTest extends OnEachServer {
             "2/1 charge 3 in 20",
             "3/0 charge 4 in 20",
             "5/0 charge 5 in 50",
-            "6/0 charge 6 in -");
+            "6/0 charge 6 in 50");
     assertThat(charges("b"))
         .containsExactly("7/0 charge 7 in 70", "7/1 refund 8 in 70", "8/0 charge 9 in 70");
     assertThat(target.read(List.of("a", "b"), false).join())
