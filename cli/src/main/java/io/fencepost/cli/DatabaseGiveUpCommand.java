@@ -1,8 +1,8 @@
 package io.fencepost.cli;
 
-import io.fencepost.protocol.Stake;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.Stake;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -67,11 +67,13 @@ final class DatabaseGiveUpCommand implements Callable<Integer> {
       if (!yes) {
         throw new IllegalArgumentException(
             "%1$s would never get the data of update %2$d of %3$s.%4$s To deliver it after all, repair the database and run `fencepost database retry %1$s`. To give it up, add --yes."
-                .formatted(name, token, entity, events == 0 ? "" : AT_STAKE.formatted(events, name)));
+                .formatted(
+                    name, token, entity, events == 0 ? "" : AT_STAKE.formatted(events, name)));
       }
       calls.tellOwner(entity, QueueControl.newBuilder().setGiveUp(wish));
       if (events > 0) {
-        System.err.printf("EVENTS THAT NEVER RUN: %d. Send again those that are still wanted.%n", events);
+        System.err.printf(
+            "EVENTS THAT NEVER RUN: %d. Send again those that are still wanted.%n", events);
       }
     }
     System.err.printf(

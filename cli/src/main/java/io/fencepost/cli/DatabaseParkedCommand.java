@@ -1,11 +1,11 @@
 package io.fencepost.cli;
 
-import io.fencepost.protocol.Stake;
 import com.google.common.base.CharMatcher;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ParkedPage;
+import io.fencepost.protocol.Stake;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -35,10 +35,26 @@ final class DatabaseParkedCommand implements Callable<Integer> {
   /**
    * @param events those of the parked update itself
    */
-  record Parked(String entity, String reason, long token, long databaseToken, long events, long laterUpdates, long laterEvents, String message) {
+  record Parked(
+      String entity,
+      String reason,
+      long token,
+      long databaseToken,
+      long events,
+      long laterUpdates,
+      long laterEvents,
+      String message) {
     static Parked of(ParkedChain chain, ParkedPage page) {
       Stake stake = page.getStakesOrDefault(chain.getEntity(), Stake.getDefaultInstance());
-      return new Parked(chain.getEntity(), chain.getReason().name(), chain.getToken(), chain.getDatabaseToken(), stake.getEvents(), stake.getLaterUpdates(), stake.getLaterEvents(), chain.getMessage());
+      return new Parked(
+          chain.getEntity(),
+          chain.getReason().name(),
+          chain.getToken(),
+          chain.getDatabaseToken(),
+          stake.getEvents(),
+          stake.getLaterUpdates(),
+          stake.getLaterEvents(),
+          chain.getMessage());
     }
   }
 
@@ -76,8 +92,7 @@ final class DatabaseParkedCommand implements Callable<Integer> {
     List<ParkedChain> chains = all.getParkedList();
     List<Parked> rows =
         chains.stream()
-            .map(
-                it -> Parked.of(it, all))
+            .map(it -> Parked.of(it, all))
             .sorted(Comparator.comparing(Parked::entity))
             .toList();
     TextTable table = new TextTable("ENTITY", "REASON", "TOKEN>", "DATABASE'S TOKEN>", "MESSAGE");
@@ -94,7 +109,8 @@ final class DatabaseParkedCommand implements Callable<Integer> {
     printEvents(rows);
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.REJECTED)) {
       System.err.printf(
-          "If a rejected part is wrong, commit the correction, and run `fencepost database reconcile %s ENTITY` to see it and keep it. Its events then run.%n", name);
+          "If a rejected part is wrong, commit the correction, and run `fencepost database reconcile %s ENTITY` to see it and keep it. Its events then run.%n",
+          name);
     }
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.UNADOPTED_ROW)) {
       System.err.printf(
@@ -133,10 +149,14 @@ final class DatabaseParkedCommand implements Callable<Integer> {
   private static void printEvents(List<Parked> rows) {
     List<Parked> some = rows.stream().filter(it -> it.events() + it.laterEvents() > 0).toList();
     if (!some.isEmpty()) {
-      TextTable table = new TextTable("ENTITY", "EVENTS OF THE PARKED UPDATE>", "EVENTS BEHIND IT>");
-      some.forEach(it -> table.add(it.entity(), Long.toString(it.events()), Long.toString(it.laterEvents())));
+      TextTable table =
+          new TextTable("ENTITY", "EVENTS OF THE PARKED UPDATE>", "EVENTS BEHIND IT>");
+      some.forEach(
+          it ->
+              table.add(it.entity(), Long.toString(it.events()), Long.toString(it.laterEvents())));
       System.err.printf(
-          "These have events that wait. `reconcile` lets them run, and `give-up` drops those of its update.%n%s", table);
+          "These have events that wait. `reconcile` lets them run, and `give-up` drops those of its update.%n%s",
+          table);
     }
   }
 

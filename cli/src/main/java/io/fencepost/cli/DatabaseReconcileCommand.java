@@ -39,7 +39,8 @@ import picocli.CommandLine.Parameters;
           + " was never adopted, or was changed by someone else, or the database refuses an update.",
       "It prints both sides as JSON, and without a decision changes nothing. `--keep part`"
           + " overwrites the row, and delivers the queued updates that the database can still take."
-          + " `--keep row` and `--value` make a new part, AND THE PARTS THAT WERE QUEUED BEFORE IT" + " NEVER REACH THE DATABASE, though their events do. Whatever is passed over is printed, and stays listed in"
+          + " `--keep row` and `--value` make a new part, AND THE PARTS THAT WERE QUEUED BEFORE IT"
+          + " NEVER REACH THE DATABASE, though their events do. Whatever is passed over is printed, and stays listed in"
           + " `database lost`. It is safe to interrupt, and to run again."
     },
     exitCodeListHeading = "%nExit codes:%n",
@@ -62,12 +63,18 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
   private static final Map<String, Reason> REASONS =
       new TreeMap<>(
           Map.of(
-              "ahead", Reason.DATABASE_AHEAD,
-              "unadopted-row", Reason.UNADOPTED_ROW,
-              "row-changed", Reason.ROW_CHANGED,
-              "conflict", Reason.CONFLICT,
-"rejected", Reason.REJECTED,
-              "behind", Reason.DATABASE_BEHIND));
+              "ahead",
+              Reason.DATABASE_AHEAD,
+              "unadopted-row",
+              Reason.UNADOPTED_ROW,
+              "row-changed",
+              Reason.ROW_CHANGED,
+              "conflict",
+              Reason.CONFLICT,
+              "rejected",
+              Reason.REJECTED,
+              "behind",
+              Reason.DATABASE_BEHIND));
 
   private enum Side {
     row,
@@ -336,7 +343,8 @@ final class DatabaseReconcileCommand implements Callable<Integer> {
     if (!lines.isEmpty()) {
       System.err.print(Losses.table(lines));
       System.err.printf(
-          "%1$s never gets those updates. Of those marked `partly`, the events have run or the value was restored. `fencepost database lost %1$s` keeps the list.%n", name);
+          "%1$s never gets those updates. Of those marked `partly`, the events have run or the value was restored. `fencepost database lost %1$s` keeps the list.%n",
+          name);
     }
   }
 

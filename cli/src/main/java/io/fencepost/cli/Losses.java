@@ -36,8 +36,8 @@ final class Losses {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long updates,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long events,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unsure,
-@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean partly,
- String at) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean partly,
+      String at) {}
 
   /**
    * @param entities how many have lost updates that no operator decided against
@@ -159,7 +159,8 @@ final class Losses {
               .clearEvents()
               .clearAtMs()
               .clearAttempt()
-              .clearUnsure().clearPartly()
+              .clearUnsure()
+              .clearPartly()
               .build();
       byStart.merge(
           start,
@@ -178,6 +179,8 @@ final class Losses {
         loss.getThrough(),
         loss.getUpdates() == 0 ? null : loss.getUpdates(),
         loss.getEvents() == 0 ? null : loss.getEvents(),
-        loss.getUnsure(), loss.getPartly(), Instant.ofEpochMilli(loss.getAtMs()).toString());
+        loss.getUnsure(),
+        loss.getPartly(),
+        Instant.ofEpochMilli(loss.getAtMs()).toString());
   }
 }

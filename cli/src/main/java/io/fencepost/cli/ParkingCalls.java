@@ -1,6 +1,5 @@
 package io.fencepost.cli;
 
-import io.fencepost.protocol.Stake;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.ControlRequest;
 import io.fencepost.protocol.GiveUp;
@@ -8,6 +7,7 @@ import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.ListParkedRequest;
 import io.fencepost.protocol.ParkedPage;
 import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.Stake;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -52,7 +52,8 @@ final class ParkingCalls implements AutoCloseable {
     ParkedPage page =
         askOwner(
             KeyHash.of(entity),
-            (address, shard) -> links.parking(address).listParked(request.setShard(shard.id()).build()));
+            (address, shard) ->
+                links.parking(address).listParked(request.setShard(shard.id()).build()));
     return page.getParkedList().stream()
         .filter(it -> it.getToken() == token)
         .findAny()

@@ -131,8 +131,8 @@ final class Reconciliation {
   }
 
   /**
-   * A changed row or a refusal shows only once an update that is on the way has been parked for
-   * it. So those that lag are looked at again, for a few seconds.
+   * A changed row or a refusal shows only once an update that is on the way has been parked for it.
+   * So those that lag are looked at again, for a few seconds.
    *
    * @return the entities that have one of the reasons, and those that still {@link #awaitsVerdict}
    */
@@ -385,9 +385,7 @@ final class Reconciliation {
   /** In a pause, an entity that only awaits its courier is settled, and so is left out. */
   private List<ComparedEntity> take(Step step, List<Decision> entities, Set<Reason> wanted)
       throws InterruptedException {
-    List<ComparedEntity> found =
-        steps.onceDelivered(
-            steps.ask(step, entities, wanted), REFUSALS);
+    List<ComparedEntity> found = steps.onceDelivered(steps.ask(step, entities, wanted), REFUSALS);
     if (found.stream().anyMatch(ReconcileCalls::awaitsCourier) && steps.isPaused()) {
       awaitsResuming = true;
       return found.stream().filter(it -> !ReconcileCalls.awaitsCourier(it)).toList();

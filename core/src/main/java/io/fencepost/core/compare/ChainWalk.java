@@ -1,13 +1,13 @@
 package io.fencepost.core.compare;
 
-import java.io.IOException;
-import io.fencepost.protocol.JsonTrees;
-import io.fencepost.core.base.Json;
 import com.google.protobuf.ByteString;
+import io.fencepost.core.base.Json;
 import io.fencepost.core.compare.NextUpdate.Passed;
 import io.fencepost.core.compare.NextUpdate.Search;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.QueueEntry;
+import io.fencepost.protocol.JsonTrees;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -72,7 +72,9 @@ final class ChainWalk implements Predicate<QueueEntry> {
     long above = entry.events().isEmpty() ? search.above() : search.held();
     if (!entry.keepsValue() && entry.token() > above && entry.token() >= lastDecision) {
       found = entry;
-      if (entry.token() == lastDecision && lastPart != null && isSame(lastPart.value(), entry.value())) {
+      if (entry.token() == lastDecision
+          && lastPart != null
+          && isSame(lastPart.value(), entry.value())) {
         standFor(lastPart, entry);
       }
     } else if (!decisions.contains(entry.token())) {
@@ -80,18 +82,25 @@ final class ChainWalk implements Predicate<QueueEntry> {
     }
   }
 
-  /** A decision for the newest part delivers that. Where later events go first, its token is early. */
+  /**
+   * A decision for the newest part delivers that. Where later events go first, its token is early.
+   */
   private void standFor(QueueEntry part, QueueEntry decision) {
     boolean isEarly = firstEvents != null && firstEvents.token() > part.token();
-    before = isEarly ? beforeLastPart.andPartly(part) : beforeLastPart.andRestored(part, queue.database());
+    before =
+        isEarly
+            ? beforeLastPart.andPartly(part)
+            : beforeLastPart.andRestored(part, queue.database());
     found = firstEvents == null ? decision.withKeyOf(part) : decision;
   }
 
   private static boolean isSame(ByteString one, ByteString other) {
     try {
       return one.equals(other)
-          || (!one.isEmpty() && !other.isEmpty()
-              && Math.max(Json.containersIn(one), Json.containersIn(other)) <= JsonTrees.MAX_CONTAINERS
+          || (!one.isEmpty()
+              && !other.isEmpty()
+              && Math.max(Json.containersIn(one), Json.containersIn(other))
+                  <= JsonTrees.MAX_CONTAINERS
               && Json.parseUnambiguous(one).equals(Json.parseUnambiguous(other)));
     } catch (IOException | NumberFormatException unreadable) {
       return false;

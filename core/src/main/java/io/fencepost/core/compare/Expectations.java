@@ -1,6 +1,5 @@
 package io.fencepost.core.compare;
 
-import io.fencepost.protocol.ParkedPage;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.courier.Courier;
@@ -19,6 +18,7 @@ import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ListLossesRequest;
 import io.fencepost.protocol.LossPage;
 import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.ParkedPage;
 import io.fencepost.protocol.RecordCursor;
 import io.fencepost.protocol.StoredPart;
 import io.fencepost.protocol.StoredRecord;

@@ -1,7 +1,5 @@
 package io.fencepost.core.compare;
 
-import io.fencepost.protocol.OwnStatements;
-import io.fencepost.protocol.Database;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
@@ -9,6 +7,8 @@ import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.QueueEntry;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.OwnStatements;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -58,7 +58,9 @@ public record NextUpdate(
       long after,
       long through,
       long events,
-      boolean beginsBelowHeld, boolean partly, @Nullable Passed earlier) {
+      boolean beginsBelowHeld,
+      boolean partly,
+      @Nullable Passed earlier) {
     public static final Passed NONE = new Passed(0, 0, 0, 0, false, false, null);
 
     /** With a later update of the entity, whose events run. */
@@ -86,8 +88,11 @@ public record NextUpdate(
 
     private Passed and(QueueEntry entry, boolean belowHeld, boolean arrivesPartly) {
       int unrun = belowHeld ? entry.events().size() : 0;
-      return updates > 0 && entry.previous() == through && (beginsBelowHeld || arrivesPartly == partly)
-          ? new Passed(updates + 1, after, entry.token(), events + unrun, beginsBelowHeld, partly, earlier)
+      return updates > 0
+              && entry.previous() == through
+              && (beginsBelowHeld || arrivesPartly == partly)
+          ? new Passed(
+              updates + 1, after, entry.token(), events + unrun, beginsBelowHeld, partly, earlier)
           : new Passed(1, entry.previous(), entry.token(), unrun, belowHeld, arrivesPartly, this);
     }
 

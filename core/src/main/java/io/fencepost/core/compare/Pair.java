@@ -176,14 +176,17 @@ public final class Pair {
               .map(ParkedChain::getReason)
               .filter(it -> it == Reason.ROW_CHANGED || it == Reason.CONFLICT)
               .or(() -> resumption().map(Resumption::getReason))
- .filter(it -> it != Reason.REASON_UNSPECIFIED)
- .orElse(isParkedAs(Reason.REJECTED) ? Reason.REJECTED : Reason.REASON_UNSPECIFIED);
+              .filter(it -> it != Reason.REASON_UNSPECIFIED)
+              .orElse(isParkedAs(Reason.REJECTED) ? Reason.REJECTED : Reason.REASON_UNSPECIFIED);
       default -> Reason.REASON_UNSPECIFIED;
     };
   }
 
   private boolean isParkedAs(Reason reason) {
-    return expected.parked().filter(it -> it.getToken() > held() && it.getReason() == reason).isPresent();
+    return expected
+        .parked()
+        .filter(it -> it.getToken() > held() && it.getReason() == reason)
+        .isPresent();
   }
 
   /** The reason of a repair that has stopped halfway still counts, whatever has stopped it. */

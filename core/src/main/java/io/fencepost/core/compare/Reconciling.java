@@ -53,7 +53,9 @@ public record Reconciling(Database database, Function<Pair, SeenRow> shown) {
       return ifShown(planFor(pair, next).deciding());
     }
     boolean isRefused = pair.hasAnyOf(List.of(Reason.CONFLICT, Reason.REJECTED));
-    return isRefused && next.firstEvents().isPresent() ? pair.leave(ONLY_EVENTS) : keepPart(pair, next);
+    return isRefused && next.firstEvents().isPresent()
+        ? pair.leave(ONLY_EVENTS)
+        : keepPart(pair, next);
   }
 
   /** Where the updates before a decision are free to arrive, they are left to do so. */

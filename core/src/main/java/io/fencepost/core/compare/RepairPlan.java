@@ -221,7 +221,8 @@ record RepairPlan(Pair pair, NextUpdate next, Database database, CompareRequest 
       losses.add(
           loss(Loss.Cause.PASSED_OVER, run.after(), run.through())
               .setUpdates(run.updates())
-              .setEvents(run.events()).setPartly(run.partly())
+              .setEvents(run.events())
+              .setPartly(run.partly())
               .setUnsure(run.beginsBelowHeld())
               .build());
     }

@@ -100,7 +100,19 @@ public record QueueEntry(
 
   /** For a decision that stands for that update, so that the database learns of its key. */
   public QueueEntry withKeyOf(QueueEntry other) {
-    return new QueueEntry(position, entity, token, previous, first, timeMillis, wallMicros, value, replaces, events, keepsValue, other.key);
+    return new QueueEntry(
+        position,
+        entity,
+        token,
+        previous,
+        first,
+        timeMillis,
+        wallMicros,
+        value,
+        replaces,
+        events,
+        keepsValue,
+        other.key);
   }
 
   public Write toWrite() {

@@ -68,7 +68,8 @@ class EventRepairTest {
     long wrong = update(run, json(1), false);
     long order = update(run, json(1), true);
     update(run, json(2), false);
-    assertThat(reconcile(run, Step.LOOK, ENTITY, Reason.REJECTED).getReason()).isEqualTo(Reason.REJECTED);
+    assertThat(reconcile(run, Step.LOOK, ENTITY, Reason.REJECTED).getReason())
+        .isEqualTo(Reason.REJECTED);
 
     assertThat(decide(run, json(9), Reason.REJECTED)).isTrue();
     reconcile(run, Step.FINISH, ENTITY, Reason.REJECTED);
@@ -85,7 +86,8 @@ class EventRepairTest {
     run.shards.database.rejects = write -> write.getEventsCount() > 0;
     update(run, null, true);
 
-    assertThat(reconcile(run, Step.PASS_OVER, ENTITY, Reason.REJECTED).getStanding()).isEqualTo(Standing.LEFT);
+    assertThat(reconcile(run, Step.PASS_OVER, ENTITY, Reason.REJECTED).getStanding())
+        .isEqualTo(Standing.LEFT);
     assertThat(losses(run)).isEmpty();
   }
 

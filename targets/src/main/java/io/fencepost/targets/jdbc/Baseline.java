@@ -1,9 +1,15 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.collect.Iterables;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.targets.jdbc.RowDigest.Cell;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +25,9 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
   interface Seen {
     RowDigest digest();
 
-    /** Whether the cell is about a column that had the field of the one in that place. */
-    default boolean isRenamedFrom(int place, Cell noted) {
-      return false;
+    /** The columns that had the field of the one in that place, as a {@link Cell} names them. */
+    default List<Integer> formerColumns(int place) {
+      return List.of();
     }
 
     /** Whether the column in that place holds what the cell's value has become in its new type. */
@@ -49,16 +55,13 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
       boolean partAgrees = part != null && part.hasRow() == found.hasRow();
       return partAgrees ? of(found, null, part, beganEmpty) : new Baseline(found, witness, true);
     }
+    Notes notes = new Notes(row, found, witness);
     List<Cell> expected = new ArrayList<>();
     for (Cell cell : found.cells()) {
       int place = expected.size();
       boolean partAgrees = part != null && part.valueAt(place) == cell.value();
       expected.add(
-          partAgrees
-              ? cell
-              : applied == null
-                  ? witness.cells().get(place)
-                  : recorded(row, found, place, applied));
+          partAgrees ? cell : applied == null ? witness.cells().get(place) : notes.recorded(place));
     }
     return new Baseline(found, new RowDigest(found.table(), expected), /* isCertain= */ true);
   }
@@ -83,29 +86,48 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
     return isCertain ? HeldRow.Since.UNCHANGED : HeldRow.Since.UNRECORDED;
   }
 
-  /** What the digest says of the column in that place, under its present or a former name. */
-  static List<Cell> notesOn(Seen row, RowDigest found, int place, RowDigest applied) {
-    int column = found.cells().get(place).column();
-    return applied.cells().stream()
-        .filter(it -> it.column() == column || row.isRenamedFrom(place, it))
-        .toList();
-  }
+  /** What a digest says of each column of one row. */
+  static final class Notes {
+    private final Seen row;
+    private final RowDigest found;
+    private final RowDigest applied;
+    private final Map<Integer, Integer> places = new HashMap<>();
 
-  /** A cell that differs keeps its type, so that it is known again if the change is undone. */
-  private static Cell recorded(Seen row, RowDigest found, int place, RowDigest applied) {
-    Cell cell = found.cells().get(place);
-    // Fencepost has put nothing into a column that was not mapped.
-    Cell none = cell.holding(0).unwritten();
-    Cell other =
-        applied.cells().stream().filter(it -> it.column() == none.column()).findAny().orElse(none);
-    for (Cell noted : notesOn(row, found, place, applied)) {
-      if (noted.value() == cell.value()
-          || noted.type() != cell.type()
-              && (noted.converted() == cell.value() || row.isConvertedFrom(place, noted))) {
-        return cell;
+    Notes(Seen row, RowDigest found, RowDigest applied) {
+      this.row = row;
+      this.found = found;
+      this.applied = applied;
+      for (int place = 0; place < applied.cells().size(); place++) {
+        places.putIfAbsent(applied.cells().get(place).column(), place);
       }
-      other = new Cell(cell.column(), noted.type(), noted.value(), noted.converted());
     }
-    return other;
+
+    /** Of the column in that place, under its present or a former name. */
+    List<Cell> on(int place) {
+      Set<Integer> named = new TreeSet<>();
+      for (int column :
+          Iterables.concat(List.of(found.cells().get(place).column()), row.formerColumns(place))) {
+        Optional.ofNullable(places.get(column)).ifPresent(named::add);
+      }
+      return named.stream().map(applied.cells()::get).toList();
+    }
+
+    /** A cell that differs keeps its type, so that it is known again if the change is undone. */
+    private Cell recorded(int place) {
+      Cell cell = found.cells().get(place);
+      // Fencepost has put nothing into a column that was not mapped.
+      Cell none = cell.holding(0).unwritten();
+      Cell other =
+          Optional.ofNullable(places.get(none.column())).map(applied.cells()::get).orElse(none);
+      for (Cell noted : on(place)) {
+        if (noted.value() == cell.value()
+            || noted.type() != cell.type()
+                && (noted.converted() == cell.value() || row.isConvertedFrom(place, noted))) {
+          return cell;
+        }
+        other = new Cell(cell.column(), noted.type(), noted.value(), noted.converted());
+      }
+      return other;
+    }
   }
 }

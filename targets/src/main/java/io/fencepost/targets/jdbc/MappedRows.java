@@ -38,8 +38,8 @@ final class MappedRows implements LockedRows {
     }
 
     @Override
-    public boolean isRenamedFrom(int place, Cell noted) {
-      return layout.formerNames().get(place).stream().anyMatch(noted::isNamed);
+    public List<Integer> formerColumns(int place) {
+      return Lists.transform(layout.formerNames().get(place), Cell::columnNamed);
     }
 
     @Override

@@ -44,7 +44,7 @@ record RowDigest(int table, List<Cell> cells) implements Baseline.Seen {
 
     /** The key is hashed too, so that a digest does not show which rows have the same value. */
     static Cell of(String column, String type, String key, @Nullable String value) {
-      return new Cell((int) hashOf(column), (char) hashOf(type), hashOfValue(key, value));
+      return new Cell(columnNamed(column), (char) hashOf(type), hashOfValue(key, value));
     }
 
     static long hashOfValue(String key, @Nullable String value) {
@@ -59,8 +59,8 @@ record RowDigest(int table, List<Cell> cells) implements Baseline.Seen {
       return new Cell(~column, type, value);
     }
 
-    boolean isNamed(String name) {
-      return column == (int) hashOf(name);
+    static int columnNamed(String name) {
+      return (int) hashOf(name);
     }
 
     boolean isNull() {

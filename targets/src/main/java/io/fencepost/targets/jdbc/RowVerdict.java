@@ -242,9 +242,10 @@ final class RowVerdict {
       return !found.hasRow() && (knowsPart || (noted != null && noted.hasRow()));
     }
     RowDigest part = row.digestWith(events.getReplaces());
+    Baseline.Notes notes = new Baseline.Notes(row, found, noted == null ? RowDigest.NO_ROW : noted);
     return IntStream.range(0, found.cells().size())
         .filter(place -> found.valueAt(place) != part.valueAt(place))
-        .filter(place -> noted == null || Baseline.notesOn(row, found, place, noted).isEmpty())
+        .filter(place -> notes.on(place).isEmpty())
         .anyMatch(place -> found.valueAt(place) == 0 || events.getRowMayBeOlder());
   }
 

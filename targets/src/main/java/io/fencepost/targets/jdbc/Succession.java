@@ -17,7 +17,8 @@ import java.util.function.Predicate;
 /**
  * Gives a transaction's writes the effects that they would have one after another. For each in turn
  * it checks that the row is still the one that was judged, advances the token, writes the part,
- * reads it back and runs the events. Those of a deletion run before it, while their row is there. All of that is only queued, and fails when the answers come.
+ * reads it back and runs the events. Those of a deletion run before it, while their row is there.
+ * All of that is only queued, and fails when the answers come.
  *
  * <p>Neighbours without events may take those steps together, in {@link Rounds}, where the table's
  * {@link SideEffects} allow it. See journal/batches-in-succession.md.

@@ -86,7 +86,8 @@ class EventStatementsTest extends OnEachServer {
                 withPart("a", 3, 1, "", event("erase", 0))))
         .containsOnly(APPLIED);
 
-    assertThat(server.query("SELECT id FROM wards UNION ALL SELECT id FROM orders")).containsExactly("b", "b");
+    assertThat(server.query("SELECT id FROM wards UNION ALL SELECT id FROM orders"))
+        .containsExactly("b", "b");
   }
 
   @Test
