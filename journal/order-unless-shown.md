@@ -26,6 +26,19 @@ Rows that entities share are doubts too, with or without a key: an update that d
 - The first version took any condition with the entity's key for proof. A tester passed it with a join, with a condition on another column, with an update that gives a row to another entity, and with `ON CONFLICT DO NOTHING`.
 - The first version trusted its last search for ten seconds, also across an outage ([DB1](bugs/DB1-keys-behind-the-ready-made-table-are-missed.md)).
 
+## No proof from a condition
+
+The search took `WHERE id = :entity`, and a few spellings of it, for proof that a row is one entity's own. [AB11](bugs/AB11-one-statement-cuts-two-keys-to-one-row.md) was one more bug of that kind. These options were weighed by argument, and have no figures.
+
+| option | why not |
+| --- | --- |
+| Doubt only cuts and casts | A column's type and its collation convert a key too, and neither is in the text |
+| An option `key_prefix` for statements, enforced at the commit | It answers only the prefix, and is one more option that the rule for all code would replace |
+| Doubt all code, audit triggers too | It is the soundest. But one connection cannot take a busy table, so it has to wait for parallel lanes |
+| **Doubt all SQL that does more than add rows** | Chosen. The text is still read to find the keys that tie for certain, where a mistake only leaves a doubt |
+
+The benchmark's own audit trigger on MariaDB reads the ready-made table, so the benchmark now declares its entities independent.
+
 ## The backstop
 
 The search reads SQL by patterns, and is up to ten seconds old. So on PostgreSQL each transaction lists the tables on which it holds a writer's lock, each with an outline of its unique keys, triggers and rules.

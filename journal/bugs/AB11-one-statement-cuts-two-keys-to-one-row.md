@@ -1,4 +1,4 @@
-# AB11. One statement cuts two keys to one row (open)
+# AB11. One statement cuts two keys to one row
 
 **How it shows.** One event takes the prefix off the key with `SUBSTR`, and both `request/7` and `reports/7` send it. The database is not ordered, so after a pause 12 of 30 rows kept the earlier value.
 
@@ -6,8 +6,13 @@
 
 **Cause.** The search sees only the SQL, and not which kinds of entity use it. It takes a key without its prefix for the key.
 
-**What was tried.** Doubting every cut is sound, and was dropped with the fix of AB5. It would order every database whose own statements have a numeric key, which is the manual's usual way, and so take away its catch-up beside live updates. Noticing a second prefix at delivery was not built.
+**The kind.** No cut is needed. `:entity::int` makes one row of `7` and `007`, and so does an integer column without any cast. MariaDB's default collation makes one of `icu` and `ICU`. An event of the entity `7` meets the mapped row of `patient/7`.
 
-**The same cause, by reading.** Two kinds of entity may meet only by a foreign key, or by a key between two tables that only cascades change. On MariaDB, the search also misses the keys of a table that only a cascade changes, a view that only a trigger's definer may see, and an `INOUT` argument of a function.
+**Fix.** The text no longer proves that a row is an entity's own. SQL that does more than add rows, or reads what deliveries write, is a doubt, which `independent_entities` answers. So is a table that a MariaDB program reads, and the account cannot see.
+The code that compared cuts, casts and conditions is gone. [The journal](../order-unless-shown.md#no-proof-from-a-condition) has the other options.
 
-**Test.** The case AB11, which is expected to fail.
+**What is left, by reading.** On MariaDB the search misses the keys of a table that only a cascade changes, and a function that the account cannot see at all. The manual says both.
+
+**Cost.** A database whose own SQL updates or deletes rows is ordered until it is declared independent.
+
+**Test.** `OrderNeededTest`, `TiesTest` and the case AB11.

@@ -72,6 +72,7 @@ class Session:
     def prepare(self, department, filled=False):
         """Returns the arguments that add it. `check` makes the table that the trigger needs."""
         options = {"user": "fencepost", "password_file": str(self.password_file)}
+        options["independent_entities"] = True
         path = self.folder / f"{department.name}.json"
         path.write_text(json.dumps({**options, **OPTIONS[department.way]}))
         arguments = [department.name, department.url, "--options", path]

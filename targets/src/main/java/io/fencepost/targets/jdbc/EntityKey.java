@@ -1,44 +1,21 @@
 package io.fencepost.targets.jdbc;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * Tells whether an expression in a department's SQL is the entity's key. Only a few spellings
- * count, since any other may give another entity's key, or the same for several.
+ * Tells whether an expression in a department's SQL is the entity's key. No text shows that of a
+ * parameter, since a cut, a cast, a column's type or its collation may make two keys the same.
  */
 final class EntityKey {
   /** What is taken for the key. */
   enum Standard {
-    /** Only what is shown to be the key. */
+    /** Only the key column of a trigger's row, as it is. */
     PROVEN,
-    /** Whatever is computed from it, too. */
+    /** Whatever is computed from the key. */
     POSSIBLE
   }
-
-  /** What each spelling is reduced to. */
-  private static final String KEY = "§";
-
-  private static final String CASTS =
-      "(?i)(?<![\\p{L}\\p{N}_$] ?)\\( ?§ ?\\)|§ ?:: ?\\w++(?: varying)?(?: ?\\([\\d, ]++\\))?"
-          + "|\\bCAST ?\\( ?§ AS [\\w ]++(?:\\([\\d, ]++\\))? ?\\)|§ AS \\w++$";
-  private static final Pattern WHOLE = Pattern.compile(CASTS);
-
-  /** These take a prefix off, or put a constant beside it. */
-  private static final Pattern RESPELLED =
-      Pattern.compile(
-          CASTS
-              + "|\\bSUBSTR(?:ING)? ?\\( ?§ ?(?:,|FROM) ?\\d++ ?\\)|\\bREPLACE ?\\( ?§ ?, '' , '' \\)"
-              + "|\\bCONCAT ?\\((?: '' ,)? ?§ ?(?:, '' )?\\)");
-
-  private static final Pattern CUT_OF_KEY =
-      Pattern.compile("(?i)\\b(?:SUBSTR(?:ING)?|REPLACE) ?\\([^)§]*+§");
-  private static final Pattern CUT =
-      Pattern.compile(
-          "(?i)\\b(?:SUBSTR(?:ING)?|REPLACE)\\s*+\\((?!\\s*+:value)[^;]*?(?:,|\\bFROM\\b)([^)]*+)\\)");
 
   /** An argument that is passed by name is not followed, and so may come back changed. */
   private static final String ASSIGNED =
@@ -62,7 +39,10 @@ final class EntityKey {
     this.standard = standard;
     this.words =
         words.stream()
-            .filter(word -> standard == Standard.POSSIBLE || !isAssigned(word, text))
+            .filter(
+                word ->
+                    standard == Standard.POSSIBLE
+                        || word.matches("(NEW|OLD)\\..*") && !isAssigned(word, text))
             .map(word -> Pattern.compile(alone(word), Pattern.CASE_INSENSITIVE))
             .toList();
   }
@@ -82,38 +62,8 @@ final class EntityKey {
   }
 
   boolean is(String expression) {
-    return reduces(expression, RESPELLED);
-  }
-
-  /** Without its prefix, it may be the same for several entities, as for price/7 and charge/7. */
-  boolean isWhole(String expression) {
-    return reduces(expression, WHOLE);
-  }
-
-  /** The arguments by which that SQL may take the prefix off the key. */
-  Set<String> cutsIn(String sql) {
-    return CUT_OF_KEY.matcher(marked(SqlWords.of(sql))).find()
-        ? CUT.matcher(sql)
-            .results()
-            .filter(it -> marked(SqlWords.of(it.group())).contains(KEY))
-            .map(it -> it.group(1).replaceAll("\\s", ""))
-            .collect(toSet())
-        : Set.of();
-  }
-
-  private String marked(String text) {
-    String marked = text;
-    for (Pattern word : words) {
-      marked = word.matcher(marked).replaceAll(KEY);
-    }
-    return marked;
-  }
-
-  private boolean reduces(String expression, Pattern spellings) {
-    String left = marked(expression.strip());
-    while (spellings.matcher(left).find()) {
-      left = spellings.matcher(left).replaceAll(KEY);
-    }
-    return standard == Standard.POSSIBLE ? left.contains(KEY) : left.equals(KEY);
+    return words.stream()
+        .map(word -> word.matcher(expression.strip()))
+        .anyMatch(found -> standard == Standard.POSSIBLE ? found.find() : found.matches());
   }
 }

@@ -96,6 +96,11 @@ interface KeyCatalogue {
   /** The same for those of the department's routines that can touch tables. */
   List<Routine> routines(Connection connection, List<Name> names, String home) throws SQLException;
 
+  /** Whether a program can use a table that {@link #tables} does not give. */
+  default boolean mayHideTables() {
+    return false;
+  }
+
   /** Whether a key refused the write, because of another row. */
   boolean isConflict(SQLException rejection);
 

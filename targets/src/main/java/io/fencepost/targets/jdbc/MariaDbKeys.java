@@ -171,6 +171,11 @@ final class MariaDbKeys implements KeyCatalogue {
   }
 
   @Override
+  public boolean mayHideTables() {
+    return true;
+  }
+
+  @Override
   public boolean isConflict(SQLException rejection) {
     return Throwables.getCausalChain(rejection).stream()
         .anyMatch(it -> it instanceof SQLException sql && CONFLICTS.contains(sql.getErrorCode()));

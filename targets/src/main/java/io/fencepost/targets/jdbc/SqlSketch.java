@@ -12,7 +12,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -61,22 +60,13 @@ final class SqlSketch {
           "(?i) ?(?:(?:ONLY|LATERAL)\\b ?)?+(?:(?<bracket>\\()|%s(?![.&\\P{ASCII}])|[-+:@']|$)"
               .formatted(NAME));
 
-  /** Only in this form is it certain which table the condition is about. */
-  private static final Pattern ONE_SOURCE =
-      Pattern.compile(
-          "(?i)FROM (?:ONLY )?%s(?:(?: AS)? (?<alias>%s))? WHERE\\b".formatted(NAME, WORD));
-
   private static final Pattern WHERE = Pattern.compile(START + "WHERE\\b");
   private static final Pattern UNION = Pattern.compile(START + "UNION\\b");
   private static final Pattern ASSIGNS_LIST = Pattern.compile("\\) ?=");
   private static final Pattern NOTHING = Pattern.compile("(?!)");
   private static final Pattern COMMA = Pattern.compile(",");
   private static final Pattern AND = Pattern.compile(START + "AND\\b");
-  private static final Pattern FROM_OTHERS = Pattern.compile(START + "(?:FROM|USING)\\b");
   private static final Pattern NEXT_ROW = Pattern.compile("\\) ?, ?\\(?");
-
-  /** Beside one of these, a term need not hold. MariaDB's two bars mean OR. */
-  private static final Pattern CHOICE = Pattern.compile(START + "(?:X?OR|CASE|SELECT)\\b|\\|\\|");
 
   private static final Pattern END_OF_CONDITION =
       Pattern.compile(
@@ -169,18 +159,9 @@ final class SqlSketch {
    */
   record Called(Name routine, Set<Integer> entityPlaces, boolean isProcedure) {}
 
-  /**
-   * A table whose rows are read, or chosen to be changed.
-   *
-   * @param entityColumns those that must hold the entity's key in each such row
-   */
-  record Source(Name table, Set<String> entityColumns) {}
-
   private final String text;
-  private final List<Source> sources = new ArrayList<>();
+  private final List<Name> sources = new ArrayList<>();
   private final EntityKey key;
-  private final Set<String> cuts;
-  private final Standard standard;
   private final List<Written> writes = new ArrayList<>();
   private final List<String> doubts = new ArrayList<>();
 
@@ -192,10 +173,8 @@ final class SqlSketch {
   }
 
   SqlSketch(String sql, Set<String> entityWords, Standard standard) {
-    this.standard = standard;
     text = SqlWords.of(sql);
     key = new EntityKey(text, entityWords, standard);
-    cuts = key.cutsIn(sql);
     if (OBSCURE.matcher(text).find()) {
       doubts.add("has SQL that cannot be followed");
     }
@@ -207,8 +186,7 @@ final class SqlSketch {
       }
     }
     for (Matcher source = SOURCE.matcher(text); source.find(); ) {
-      String query = text.substring(source.start());
-      addSources(text.substring(source.end()), demandedBy(query));
+      addSources(text.substring(source.end()));
     }
   }
 
@@ -219,11 +197,6 @@ final class SqlSketch {
   /** Each is a reason why the order of entities may matter, in words that follow the SQL's name. */
   List<String> doubts() {
     return doubts;
-  }
-
-  /** As {@link EntityKey#cutsIn} gives them. */
-  Set<String> cuts() {
-    return cuts;
   }
 
   boolean catchesErrors() {
@@ -239,29 +212,23 @@ final class SqlSketch {
     return found;
   }
 
-  List<Source> sources() {
+  /** The tables whose rows it reads. */
+  List<Name> sources() {
     return sources;
   }
 
   /** Those in the list that begins here. A subquery or a join has a list of its own. */
-  private void addSources(String sql, Set<String> demanded) {
+  private void addSources(String sql) {
     for (String item : divided(sql.substring(0, endOfClause(sql, END_OF_SOURCES)), COMMA)) {
       Matcher first = LISTED.matcher(item);
       if (!first.lookingAt()) {
         doubts.add("has a query whose tables cannot be told");
       } else if (first.group("bracket") != null) {
-        addSources(item.substring(first.end()), Set.of());
+        addSources(item.substring(first.end()));
       } else if (first.group("name") != null) {
-        sources.add(new Source(nameOf(first), demanded));
+        sources.add(nameOf(first));
       }
     }
-  }
-
-  private Set<String> demandedBy(String query) {
-    Matcher one = ONE_SOURCE.matcher(query);
-    return one.lookingAt()
-        ? demandedBy(query, Objects.toString(one.group("alias"), one.group("name")), key::isWhole)
-        : Set.of();
   }
 
   private void add(Matcher write, String rest) {
@@ -277,15 +244,11 @@ final class SqlSketch {
         hasOneTable && oneTable.end() < changes.length()
             ? items(changes, oneTable.end())
             : List.of();
-    Set<String> entityColumns = equalToEntity(assignments, alias, key::is);
+    Set<String> entityColumns = equalToEntity(assignments, alias);
     if (!verb.equals("INSERT") && !verb.equals("REPLACE")) {
-      Set<String> kept = new HashSet<>(demandedBy(rest, alias, key::is));
+      Set<String> kept = new HashSet<>(demandedBy(rest, alias));
       kept.removeAll(Sets.difference(given, entityColumns));
-      sources.add(new Source(table, kept));
       entityColumns.addAll(kept);
-      if (kept.isEmpty() || !hasOneTable || has(changes, FROM_OTHERS)) {
-        doubts.add("may change other entities' rows of " + table.name());
-      }
     }
     Matcher row = ROW.matcher(rest);
     boolean byPlace = row.lookingAt();
@@ -302,30 +265,25 @@ final class SqlSketch {
     } else if (!hasOneTable) {
       namesAll = false;
     }
-    writes.add(
-        new Written(
-            table,
-            entityColumns,
-            places,
-            namesAll ? Optional.of(given) : Optional.empty(),
-            verb.equals("INSERT")
-                && !UPSERT.matcher(write.group() + rest).find()
-                && !catchesErrors()));
+    boolean onlyInserts =
+        verb.equals("INSERT") && !UPSERT.matcher(write.group() + rest).find() && !catchesErrors();
+    if (!onlyInserts) {
+      doubts.add("does more to %s than add rows".formatted(table.name()));
+    }
+    Optional<Set<String>> named = namesAll ? Optional.of(given) : Optional.empty();
+    writes.add(new Written(table, entityColumns, places, named, onlyInserts));
   }
 
   /** The columns in which the statement or subquery that begins here demands the entity's key. */
-  private Set<String> demandedBy(String sql, String alias, Predicate<String> isKey) {
+  private Set<String> demandedBy(String sql, String alias) {
     String query = sql.substring(0, endOfClause(sql, UNION));
     String rest = WHERE.matcher(query.substring(endOfClause(query, WHERE))).replaceFirst("");
-    return equalToEntity(
-        termsOf(rest.substring(0, endOfClause(rest, END_OF_CONDITION))), alias, isKey);
+    return equalToEntity(termsOf(rest.substring(0, endOfClause(rest, END_OF_CONDITION))), alias);
   }
 
-  /** Those that must all hold for the condition to hold. */
-  private List<String> termsOf(String condition) {
+  private static List<String> termsOf(String condition) {
     List<String> terms = new ArrayList<>();
-    boolean isUnproven = standard == Standard.PROVEN && has(condition, CHOICE);
-    for (String each : isUnproven ? List.<String>of() : divided(condition, AND)) {
+    for (String each : divided(condition, AND)) {
       String term = each.strip();
       boolean isBracket =
           term.startsWith("(") && endOfBracket(term.substring(1)) == term.length() - 2;
@@ -335,14 +293,13 @@ final class SqlSketch {
   }
 
   /** The columns of that table which one of the terms equates with the key, and says no more. */
-  private static Set<String> equalToEntity(
-      List<String> terms, String alias, Predicate<String> isKey) {
+  private Set<String> equalToEntity(List<String> terms, String alias) {
     Set<String> columns = new HashSet<>();
     for (String term : terms) {
       Matcher equation = EQUATION.matcher(term.strip());
       if (equation.matches()
           && columnOf(alias).equals(columnOf(Objects.toString(equation.group("table"), alias)))
-          && isKey.test(equation.group("value"))) {
+          && key.is(equation.group("value"))) {
         columns.add(columnOf(equation.group("column")));
       }
     }
@@ -403,11 +360,6 @@ final class SqlSketch {
     }
     items.add(rest);
     return items;
-  }
-
-  /** Outside brackets. */
-  private static boolean has(String sql, Pattern pattern) {
-    return endOfClause(sql, pattern) < endOfBracket(sql);
   }
 
   private static int endOfBracket(String sql) {

@@ -1,12 +1,10 @@
 package io.fencepost.targets.jdbc;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.fencepost.targets.jdbc.EntityKey.Standard;
 import io.fencepost.targets.jdbc.KeyCatalogue.Key;
@@ -14,7 +12,6 @@ import io.fencepost.targets.jdbc.KeyCatalogue.Name;
 import io.fencepost.targets.jdbc.KeyCatalogue.Routine;
 import io.fencepost.targets.jdbc.KeyCatalogue.Table;
 import io.fencepost.targets.jdbc.SqlSketch.Called;
-import io.fencepost.targets.jdbc.SqlSketch.Source;
 import io.fencepost.targets.jdbc.SqlSketch.Written;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -28,13 +25,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Follows a delivery through routines, triggers, views and cascades to the tables that it writes,
  * and sorts their keys. A key that has the entity's own key among its columns concerns one entity,
  * and a unique one changes hands only where rows are changed or deleted. Whatever it cannot follow
- * is a doubt, which counts like a key. See journal/order-unless-shown.md.
+ * is a doubt, which counts like a key. So is SQL that changes rows, or reads what deliveries write,
+ * whichever rows it seems to choose. See journal/order-unless-shown.md.
  */
 final class TieSearch {
   private record Use(Table table, List<Written> writes) {
@@ -50,7 +47,7 @@ final class TieSearch {
   private final Set<Key> keys = new LinkedHashSet<>();
   private final Map<Name, Use> uses = new LinkedHashMap<>();
   private final Multiset<Name> writers = HashMultiset.create();
-  private final Set<Source> sources = new LinkedHashSet<>();
+  private final Set<Name> sources = new LinkedHashSet<>();
   private final Set<List<Object>> followed = new HashSet<>();
   private final Set<String> doubts = new LinkedHashSet<>();
   private final Map<Name, String> outlines = new HashMap<>();
@@ -60,18 +57,6 @@ final class TieSearch {
 
   /** The tables that a cascade was followed to. MariaDB tells only of a table's parents. */
   private final Set<Name> cascaded = new HashSet<>();
-
-  /** Those whose rows the department's own SQL changes or deletes. */
-  private final Set<Name> changedBySql = new HashSet<>();
-
-  /** For each table, the ways in which the key was cut before it got there. Uncut, it is "". */
-  private final SetMultimap<Name, String> spellings = LinkedHashMultimap.create();
-
-  /** Those on the way to the SQL that is being followed. */
-  private Set<String> cuts = Set.of();
-
-  /** Its statement, if one is being followed. Each event may come from another kind of entity. */
-  private String event = "";
 
   private boolean isUnderHandler;
 
@@ -103,23 +88,12 @@ final class TieSearch {
       }
     }
     boolean partsReachFurther = uses.size() > own.size();
-    for (String sql : statements) {
+    for (String sql : Iterables.concat(statements, events)) {
       follow(new Name("", "a statement"), sql, Set.of(":entity"));
     }
-    for (String sql : events) {
-      event = sql;
-      follow(new Name("", "a statement"), sql, Set.of(":entity"));
-    }
-    uses.forEach(
-        (table, use) -> {
-          if (spellings.get(table).size() > 1 && !use.onlyInserts()) {
-            doubts.add("two entities' keys may be cut to the same for " + table.name());
-          }
-        });
-    for (Source source : sources) {
-      if ((uses.containsKey(source.table()) || changesRows(source.table()))
-          && !hasEntity(source.table(), source.entityColumns())) {
-        doubts.add("an update may meet what others write into " + source.table().name());
+    for (Name source : sources) {
+      if (uses.containsKey(source) || changesRows(source)) {
+        doubts.add("an update may meet what others write into " + source.name());
       }
     }
     List<Key> between = new ArrayList<>();
@@ -200,10 +174,6 @@ final class TieSearch {
     if (parent == null || !leadsOutside(key)) {
       return false;
     }
-    if (tablesNamed(parent, "").isEmpty()) {
-      // The account may not see it, nor what cascades to it.
-      return changedBySql.stream().anyMatch(it -> !it.equals(key.table()));
-    }
     boolean mayRefuse =
         uses.containsKey(key.table()) || (cascaded.contains(key.table()) && !key.cascades());
     return mayRefuse && changesRows(parent) && !staysWithEntity(key, parent);
@@ -283,22 +253,23 @@ final class TieSearch {
   }
 
   private void follow(Name program, String sql, Set<String> entityWords) throws SQLException {
-    if (!followed.add(List.of(program, sql, entityWords, isUnderHandler, cuts, event))) {
+    if (!followed.add(List.of(program, sql, entityWords, isUnderHandler))) {
       return;
     }
     SqlSketch sketch = new SqlSketch(sql, entityWords, standard);
     boolean wasUnderHandler = isUnderHandler;
     isUnderHandler |= sketch.catchesErrors();
-    Set<String> outerCuts = cuts;
-    cuts =
-        Stream.concat(cuts.stream(), sketch.cuts().stream().map(it -> event + it)).collect(toSet());
     sketch.doubts().forEach(it -> doubts.add(program.name() + " " + it));
     for (Written written : sketch.writes()) {
       follow(program, written);
     }
-    for (Source source : sketch.sources()) {
-      for (Table table : tablesNamed(source.table(), program.schema())) {
-        sources.add(new Source(table.name(), source.entityColumns()));
+    for (Name source : sketch.sources()) {
+      List<Table> meant = tablesNamed(source, program.schema());
+      if (meant.isEmpty() && !program.schema().isEmpty() && catalogue.mayHideTables()) {
+        doubts.add("%s reads %s, which was not found".formatted(program.name(), source.name()));
+      }
+      for (Table table : meant) {
+        sources.add(table.name());
         for (Routine policy : table.programs().stream().filter(Routine::isPolicy).toList()) {
           follow(policy, Set.of());
         }
@@ -309,7 +280,6 @@ final class TieSearch {
     }
     followCalls(program, sketch.calls());
     isUnderHandler = wasUnderHandler;
-    cuts = outerCuts;
   }
 
   private void followCalls(Name program, List<Called> calls) throws SQLException {
@@ -365,9 +335,6 @@ final class TieSearch {
           "%s writes %s, which was not found".formatted(program.name(), written.table().name()));
     }
     for (Table table : meant) {
-      if (!written.onlyInserts()) {
-        changedBySql.add(table.name());
-      }
       follow(table, written);
     }
   }
@@ -375,23 +342,22 @@ final class TieSearch {
   private void follow(Table table, Written given) throws SQLException {
     Written written = given.into(table.name(), table.columns());
     keys.addAll(table.keys());
-    spellings.putAll(table.name(), cuts.isEmpty() ? Set.of("") : cuts);
     if (isUnderHandler) {
       handled.add(table.name());
     }
-    if (!followed.add(List.of(written, isUnderHandler, cuts))) {
+    if (!followed.add(List.of(written, isUnderHandler))) {
       return;
     }
     Use use = uses.computeIfAbsent(table.name(), name -> new Use(table, new ArrayList<>()));
     use.writes.add(written);
     writers.add(table.name());
     if (table.view().isPresent()) {
-      List<Source> behind = new SqlSketch(table.view().get(), Set.of()).sources();
+      List<Name> behind = new SqlSketch(table.view().get(), Set.of()).sources();
       if (behind.isEmpty()) {
         doubts.add("the tables behind %s are not known".formatted(table.name().name()));
       }
-      for (Source source : behind) {
-        follow(table.name(), written.throughViewOf(source.table()));
+      for (Name source : behind) {
+        follow(table.name(), written.throughViewOf(source));
       }
     }
     Set<String> kept = new HashSet<>(written.entityColumns());
@@ -406,7 +372,7 @@ final class TieSearch {
   /** A cascade only frees keys, which {@link #changesRows} allows for. But it fires triggers. */
   private void followEffects(Table table, Set<String> entityColumns, boolean cascades)
       throws SQLException {
-    if (!followed.add(List.of(table.name(), entityColumns, cascades, isUnderHandler, cuts))) {
+    if (!followed.add(List.of(table.name(), entityColumns, cascades, isUnderHandler))) {
       return;
     }
     outlines.putAll(table.outlines());

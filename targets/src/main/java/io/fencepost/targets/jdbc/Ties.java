@@ -82,7 +82,7 @@ record Ties(
       findings.add(
           Findings.warning(
               Findings.CONSTRAINTS,
-              "One entity's update may depend on another's, since %s. %s If you know that none does, set the option independent_entities."
+              "One entity's update may depend on another's, since %s. %s If you know that no two entities' updates meet in one row, add \"independent_entities\": true to its options."
                   .formatted(why(), IN_ORDER)));
     }
     if (!outside.isEmpty()) {

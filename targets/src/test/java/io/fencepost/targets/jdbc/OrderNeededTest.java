@@ -228,13 +228,14 @@ class OrderNeededTest extends OnEachServer {
                 COUNTING + "t USE INDEX FOR ORDER BY (PRIMARY), log"));
     assertOrdered(
         true, Stream.concat(quoted, Stream.concat(onBoth, onOne).map(it -> new Schema(own(it)))));
-    assertOrdered(
-        false,
+    assertOrderedUnlessDeclared(
         Stream.of(
                 "UPDATE `t` SET `bed` = :value.from WHERE t.`id` = :entity",
-                "INSERT INTO `log` (`id`, bed) VALUES (:entity, EXTRACT(DAY FROM :value.update))",
                 COUNTING + "`log` AS `order` WHERE `order`.id = :entity")
             .map(it -> new Schema(own(it.replace("`", quote())))));
+    String adding =
+        "INSERT INTO `log` (`id`, bed) VALUES (:entity, EXTRACT(DAY FROM :value.update))";
+    assertOrdered(false, Stream.of(new Schema(own(adding.replace("`", quote())))));
   }
 
   @Test
@@ -255,7 +256,9 @@ class OrderNeededTest extends OnEachServer {
         false,
         Stream.of(
             new Schema(own(admit), beds, toBed),
-            new Schema(MAPPED, beds, toBed + " ON DELETE CASCADE"),
+            new Schema(MAPPED, beds, toBed + " ON DELETE CASCADE")));
+    assertOrderedUnlessDeclared(
+        Stream.of(
             new Schema(events(close, COUNTING + "beds WHERE ward = :entity"), beds),
             new Schema(
                 events(close, admit),
@@ -285,8 +288,9 @@ class OrderNeededTest extends OnEachServer {
             .map(it -> new Schema(MAPPED, procedure("p", "SELECT 1 INTO who"), before(it)))
             .toList();
 
-    assertOrdered(true, redirected.stream());
-    assertOrdered(false, redirected.stream().map(Schema::declared));
+    assertOrderedUnlessDeclared(redirected.stream());
+    assertOrderedUnlessDeclared(
+        Stream.of(new Schema(events(asA, note), care, notes.formatted("x, y"))));
     assertOrdered(
         true,
         Stream.of(
@@ -295,7 +299,6 @@ class OrderNeededTest extends OnEachServer {
     assertOrdered(
         false,
         Stream.of(
-            new Schema(events(asA, note), care, notes.formatted("x, y")),
             new Schema(MAPPED, before(server.either("", "SET ") + "NEW.bed = 1")),
             new Schema(
                 MAPPED,
@@ -322,10 +325,9 @@ class OrderNeededTest extends OnEachServer {
                 MAPPED.replace("}}}", "}}, events: {e: '" + update + "SUBSTR(:entity, 8)'}}")),
             new Schema(
                 CALL, procedure("p", insert.formatted("who") + "; " + update + "SUBSTR(who, 8)"))));
-    assertOrdered(
-        false,
+    assertOrdered(false, Stream.of(new Schema(events(note, note.replace("9", "8")))));
+    assertOrderedUnlessDeclared(
         Stream.of(
-            new Schema(events(note, note.replace("9", "8"))),
             new Schema(
                 own("UPDATE t SET bed = LENGTH(SUBSTR(id, 2)) WHERE id = SUBSTR(:entity, 9)")),
             new Schema(
@@ -357,13 +359,6 @@ class OrderNeededTest extends OnEachServer {
             new Schema("{}"),
             new Schema(MAPPED),
             new Schema(MAPPED, server.either(List.of(SIBLINGS), List.<String>of())),
-            new Schema(own("INSERT INTO t VALUES (:entity, 1), (:entity, 2)" + orUpdate())),
-            new Schema(
-                own("UPDATE t AS u SET bed = 1 WHERE (bed = 2 OR bed = 3) AND (u.id = :entity)")),
-            new Schema(own("DELETE FROM t WHERE t.id = CAST(SUBSTR(:entity, 9) AS char(9))")),
-            new Schema(
-                own(
-                    "INSERT INTO log (id, bed) SELECT :entity, count(*) FROM log WHERE id = :entity")),
             new Schema(
                 "{}", trigger("fencepost_parts", "INSERT INTO log (id) VALUES (NEW.entity)")),
             new Schema(MAPPED, trigger("t", "INSERT INTO log (id) VALUES ('UPDATE stays')")),
@@ -373,11 +368,34 @@ class OrderNeededTest extends OnEachServer {
                 MAPPED,
                 "ALTER TABLE stays ADD FOREIGN KEY (id) REFERENCES t (id) ON DELETE CASCADE"),
             new Schema(own("INSERT INTO log (id, bed) VALUES (:entity, :value.bed)")),
+            new Schema(CALL, procedure("p", "INSERT INTO log (id, bed) VALUES (who, there)"))));
+  }
+
+  /** A cast, a column's type or its collation may make the same of 7 and 007, or of a and A. */
+  @Test
+  void onlyADeclarationShowsThatTheRowWhichAKeyFindsIsOneEntitys() {
+    assertOrderedUnlessDeclared(
+        Stream.of(
+            new Schema(own("INSERT INTO t VALUES (:entity, 1), (:entity, 2)" + orUpdate())),
+            new Schema(
+                own("UPDATE t AS u SET bed = 1 WHERE (bed = 2 OR bed = 3) AND (u.id = :entity)")),
+            new Schema(own("DELETE FROM t WHERE t.id = CAST(SUBSTR(:entity, 9) AS char(9))")),
+            new Schema(own("DELETE FROM t WHERE id = CAST(:entity AS char(9))")),
+            new Schema(own("UPDATE log SET bed = 1 WHERE n = :entity")),
+            new Schema(own(COUNTING + "log WHERE id = :entity")),
+            new Schema("{}", trigger("fencepost_parts", "DELETE FROM t WHERE id = NEW.entity")),
             new Schema(
                 CALL,
                 procedure(
                     "p",
                     "DELETE FROM log WHERE id = who; INSERT INTO log (id, bed) VALUES (who, there)"))));
+  }
+
+  @Test
+  void aProgramMayReadAViewThatMariaDbHides() {
+    assertOrdered(
+        server == Server.MARIADB,
+        Stream.of(new Schema(MAPPED, trigger("t", "INSERT INTO log (id) SELECT id FROM hidden"))));
   }
 
   @Test
@@ -419,8 +437,7 @@ class OrderNeededTest extends OnEachServer {
                 "{}",
                 trigger("fencepost_parts", upsert.formatted("coalesce(NEW.entity, OLD.entity)"))));
 
-    assertOrdered(true, schemas.stream());
-    assertOrdered(false, schemas.stream().map(Schema::declared));
+    assertOrderedUnlessDeclared(schemas.stream());
     assertOrdered(
         true,
         Stream.of(new Schema(own("UPDATE stays SET bed = 1 WHERE id = " + piece)).declared()));
@@ -448,6 +465,12 @@ class OrderNeededTest extends OnEachServer {
         child.formatted("letters", server.either("fk", "fk2"), ""));
 
     assertThat(verdicts(connect(MAPPED), write("1", 1, 0, "{}"))).containsExactly(APPLIED);
+  }
+
+  private void assertOrderedUnlessDeclared(Stream<Schema> schemas) {
+    List<Schema> all = schemas.toList();
+    assertOrdered(true, all.stream());
+    assertOrdered(false, all.stream().map(Schema::declared));
   }
 
   private void assertOrdered(boolean expected, Stream<Schema> schemas) {

@@ -80,12 +80,15 @@ class TiesTest extends OnEachServer {
             + server.either(
                 "ON CONFLICT (id) DO UPDATE SET bed = excluded.bed",
                 "ON DUPLICATE KEY UPDATE bed = VALUES(bed)");
-    assertThat(found(writing(upsert))).isEmpty();
+    assertThat(found(writing(upsert)))
+        .startsWith("WARNING")
+        .contains("does more to stays than add rows", "add \"independent_entities\": true");
+    assertThat(found(declared(upsert))).isEmpty();
     String byPlace =
         upsert.replace(
             "(bed, id) VALUES (:value.bed, substr(:entity, 2))", "VALUES (:entity, :value.bed)");
-    assertThat(found(writing(byPlace))).isEmpty();
-    assertThat(found(writing("UPDATE stays SET id = :value.bed WHERE bed = :entity")))
+    assertThat(found(declared(byPlace))).isEmpty();
+    assertThat(found(declared("UPDATE stays SET id = :value.bed WHERE bed = :entity")))
         .contains("of stays (id)");
   }
 
@@ -104,9 +107,9 @@ class TiesTest extends OnEachServer {
         "CREATE TABLE stays (id varchar(9) PRIMARY KEY, bed varchar(9))",
         "CREATE PROCEDURE admit(place varchar(9), who varchar(9)) "
             + server.either("LANGUAGE plpgsql AS $$ " + body + " $$", body));
-    assertThat(found(writing("CALL admit(:value.bed, :entity)"))).isEmpty();
+    assertThat(found(declared("CALL admit(:value.bed, :entity)"))).isEmpty();
     server.execute("CREATE UNIQUE INDEX one_a_bed ON stays (bed)");
-    assertThat(found(writing("CALL admit(:value.bed, :entity)"))).contains("one_a_bed");
+    assertThat(found(declared("CALL admit(:value.bed, :entity)"))).contains("one_a_bed");
   }
 
   @Test
@@ -119,6 +122,10 @@ class TiesTest extends OnEachServer {
 
   private static String writing(String statement) {
     return "{statements: {write: '%s'}}".formatted(statement);
+  }
+
+  private static String declared(String statement) {
+    return "{independent_entities: true, " + writing(statement).substring(1);
   }
 
   private String found(String options) {

@@ -70,7 +70,10 @@ public final class AuditTable implements Ledger {
     runScript(url, Resources.getResource(AuditTable.class, script));
   }
 
-  /** The options that have a database write what {@link #installOwn} has made. */
+  /**
+   * The options that have a database write what {@link #installOwn} has made. Those for parts
+   * declare that the audit of {@link #install} ties no entities, although it reads their table.
+   */
   public static URL optionsFor(Writing writing) {
     return Resources.getResource(AuditTable.class, nameOf(writing) + ".json");
   }

@@ -67,7 +67,12 @@ public record ClusterSpec(
    * @param create is given the server's URL, before the cluster is founded
    * @param options as {@code init} takes them
    */
-  public record OwnTables(Consumer<String> create, URL options) {}
+  public record OwnTables(Consumer<String> create, URL options) {
+    /** For the ready-made table. */
+    public static OwnTables none(URL options) {
+      return new OwnTables(url -> {}, options);
+    }
+  }
 
   /** What the stand-in stores remember of each write. */
   public enum History {

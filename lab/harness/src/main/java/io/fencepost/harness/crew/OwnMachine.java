@@ -28,6 +28,7 @@ import java.lang.management.ManagementFactory;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,7 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
     injector = rigging;
     spec.basePort(setup.port()).history(ClusterSpec.History.BRIEF);
     workload.realDatabases().forEach(spec::realServer);
+    List<String> readyMade = new ArrayList<>();
     for (Workload.Database database : workload.databases()) {
       Writing writing = database.writing();
       if (writing != Writing.PARTS) {
@@ -85,6 +87,9 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
             database.name(),
             new ClusterSpec.OwnTables(
                 url -> AuditTable.installOwn(url, writing), AuditTable.optionsFor(writing)));
+      } else if (database.kind() != null) {
+        readyMade.add(database.name());
+        spec.ownTables(database.name(), ClusterSpec.OwnTables.none(AuditTable.optionsFor(writing)));
       }
     }
     spec.serverMemoryMegabytes(serverMemoryMegabytes(workload));
@@ -92,8 +97,7 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
         LocalCluster.start(folder, spec.environment(rigging::environment).build());
     cluster = started;
     for (ClusterProcess database : started.databases()) {
-      if (!spec.build().ownTables().containsKey(database.name())
-          && started.isRealServer(database.name())) {
+      if (readyMade.contains(database.name())) {
         AuditTable.install(started.addressOf(database.name()));
       }
     }
