@@ -93,8 +93,8 @@ record Reception(Services node, Hosts hosts, Wanted wanted) implements Receiver 
   }
 
   @Override
-  public boolean hasRoomForCopy(int group, long bytes) {
+  public boolean hasRoomForCopy(int group, long lackingBytes, long copiedBytes) {
     ReplicaHost host = hosts.get(group);
-    return host != null && host.fetcher.hasRoomFor(bytes);
+    return host != null && host.fetcher.hasRoomFor(lackingBytes, copiedBytes);
   }
 }

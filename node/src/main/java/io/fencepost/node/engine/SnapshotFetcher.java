@@ -1,8 +1,6 @@
 package io.fencepost.node.engine;
 
 import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.RateLimiter;
-import io.fencepost.node.disk.Snapshots;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.transport.CopyException;
 import io.fencepost.raft.NodeId;
@@ -26,14 +24,12 @@ final class SnapshotFetcher {
   private static final int HARMLESS_BYTES = 4 << 20;
 
   private final ReplicaHost host;
-  private final RateLimiter measuring = RateLimiter.create(10);
 
   /** It outlasts a copy that fails, so that the next one need not begin anew. */
   private @Nullable Path draft;
 
   private @Nullable CompletableFuture<Void> copy;
   private boolean fetching;
-  private volatile @Nullable Path filling;
   private volatile long copiedBytes;
   private volatile long refusedBytes;
 
@@ -55,11 +51,8 @@ final class SnapshotFetcher {
   }
 
   /** For the thread that copies, before each part. */
-  boolean hasRoomFor(long lackingBytes) {
-    Path folder = filling;
-    if (folder != null && measuring.tryAcquire()) {
-      copiedBytes = Snapshots.bytesIn(folder);
-    }
+  boolean hasRoomFor(long lackingBytes, long copiedSoFarBytes) {
+    copiedBytes = copiedSoFarBytes;
     // A copy that is refused is deleted, so the next one needs room for all of it.
     refusedBytes = fits(lackingBytes) ? 0 : lackingBytes + copiedBytes;
     return refusedBytes == 0 && !host.isStopped();
@@ -102,7 +95,6 @@ final class SnapshotFetcher {
 
   private void copy(NodeId from, Snapshot snapshot, Path folder) {
     draft = folder;
-    filling = folder;
     LogListener listener = host.feed.listener();
     if (listener == null) {
       end(null);
@@ -171,7 +163,6 @@ final class SnapshotFetcher {
 
   private void end(@Nullable Snapshot kept) {
     fetching = false;
-    filling = null;
     copy = null;
     host.replica.fetchEnded(kept);
     if (host.feed.listener() == null) {

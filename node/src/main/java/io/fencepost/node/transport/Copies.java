@@ -9,9 +9,12 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.PeerWire.CopyReply;
 import io.fencepost.protocol.PeerWire.CopyRequest;
 import io.fencepost.protocol.PeerWire.Head;
+import io.fencepost.protocol.PeerWire.LentFile;
 import io.fencepost.raft.NodeId;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,8 +35,6 @@ final class Copies implements AutoCloseable {
   private interface Step {
     void run() throws IOException, CopyException;
   }
-
-  private static final long SMALL_BYTES = 4 << 20;
 
   /** A voter that rebuilds leaves its shard one fault from stopping. A learner has time. */
   private static final int LEARNER_BYTES_PER_SECOND = 64 << 20;
@@ -104,18 +105,28 @@ final class Copies implements AutoCloseable {
       if (!order.lender().isHeard()) {
         throw new CopyException(order.lender().id + " is not heard");
       }
-      Copy copy = new Copy(order, this, ask(CopyRequest.newBuilder()).head().getFilesList());
+      Copy copy = new Copy(order, this, listFiles());
       Step rest =
           () -> {
             copy.run();
             result.complete(null);
             end();
           };
-      if (copy.bytes() <= SMALL_BYTES) {
+      if (copy.isSmall()) {
         rest.run();
       } else {
         runOn(large, rest);
       }
+    }
+
+    private List<LentFile> listFiles() throws CopyException {
+      CopyReply page = ask(CopyRequest.newBuilder()).head();
+      List<LentFile> files = new ArrayList<>(page.getFilesList());
+      while (page.getMore() && page.getFilesCount() > 0) {
+        page = ask(CopyRequest.newBuilder().setAfter(files.get(files.size() - 1).getName())).head();
+        files.addAll(page.getFilesList());
+      }
+      return files;
     }
 
     void runOn(ExecutorService pool, Step step) {
@@ -152,8 +163,8 @@ final class Copies implements AutoCloseable {
     }
 
     @Override
-    public boolean hasRoomFor(long bytes) {
-      return receiver.hasRoomForCopy(order.group(), bytes);
+    public boolean hasRoomFor(long lackingBytes, long copiedBytes) {
+      return receiver.hasRoomForCopy(order.group(), lackingBytes, copiedBytes);
     }
 
     @Override

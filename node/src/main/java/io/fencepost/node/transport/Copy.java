@@ -34,16 +34,20 @@ final class Copy {
     /** Waits for the answer, and for as long as the pace demands. */
     Copies.Reply ask(CopyRequest.Builder request) throws CopyException;
 
-    boolean hasRoomFor(long bytes);
+    boolean hasRoomFor(long lackingBytes, long copiedBytes);
   }
 
   /** A longer sync would hold up those of the log. */
   private static final int MOST_UNSYNCED_BYTES = 4 << 20;
 
+  private static final long SMALL_BYTES = 4 << 20;
+  private static final int FEW_FILES = 256;
+
   private final Order order;
   private final Source source;
   private final List<LentFile> files;
   private final Set<String> names;
+  private final long bytes;
   private long lackingBytes;
 
   Copy(Order order, Source source, List<LentFile> files) throws CopyException {
@@ -51,6 +55,7 @@ final class Copy {
     this.source = source;
     this.files = files;
     names = namesOf(files);
+    bytes = files.stream().mapToLong(LentFile::getBytes).reduce(0, LongMath::saturatedAdd);
   }
 
   static Set<String> namesOf(List<LentFile> files) throws CopyException {
@@ -63,8 +68,9 @@ final class Copy {
     return names;
   }
 
-  long bytes() {
-    return files.stream().mapToLong(LentFile::getBytes).reduce(0, LongMath::saturatedAdd);
+  /** Each file costs a round trip and a sync, however little it holds. */
+  boolean isSmall() {
+    return bytes <= SMALL_BYTES && files.size() <= FEW_FILES;
   }
 
   void run() throws IOException, CopyException {
@@ -90,7 +96,7 @@ final class Copy {
   private void gatherWhatIsAtHand() throws IOException {
     Files.createDirectories(order.draft());
     keepOnly(names);
-    lackingBytes = bytes();
+    lackingBytes = bytes;
     for (LentFile file : files) {
       Path path = order.draft().resolve(file.getName());
       // A linked file is another snapshot's too, and so must never be written.
@@ -150,7 +156,7 @@ final class Copy {
   }
 
   private ByteBuffer fetch(LentFile file, long offset) throws IOException, CopyException {
-    if (!source.hasRoomFor(lackingBytes)) {
+    if (!source.hasRoomFor(lackingBytes, bytes - lackingBytes)) {
       keepOnly(Set.of());
       throw new CopyException("this node's disk has no room for it");
     }

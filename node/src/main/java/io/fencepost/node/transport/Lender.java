@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -37,6 +38,9 @@ import java.util.concurrent.TimeUnit;
 final class Lender implements AutoCloseable {
   /** A copy asks for one part at a time, and asks again if it gets no answer. */
   private static final int MOST_WAITING = 256;
+
+  /** With the longest of names, they still fit the head of a frame. */
+  private static final int FILES_A_PAGE = 4_000;
 
   private final Receiver receiver;
   private final FailureLatch latch;
@@ -94,7 +98,9 @@ final class Lender implements AutoCloseable {
         receiver.lend(peer.id, request.getGroup(), request.getHistory(), request.getIndex());
     try {
       if (folder.isPresent()) {
-        return request.hasFile() ? part(folder.get(), request, reply) : list(folder.get(), reply);
+        return request.hasFile()
+            ? part(folder.get(), request, reply)
+            : list(folder.get(), request.getAfter(), reply);
       }
     } catch (NoSuchFileException discarded) {
       reply.clearFiles();
@@ -102,11 +108,17 @@ final class Lender implements AutoCloseable {
     return Frame.of(Head.newBuilder().setCopyReply(reply.setGone(true)));
   }
 
-  private static Frame list(Path folder, CopyReply.Builder reply) throws IOException {
-    for (Path file : MoreFiles.listFiles(folder)) {
-      reply.addFiles(describe(file));
+  private static Frame list(Path folder, String after, CopyReply.Builder reply) throws IOException {
+    List<String> names =
+        MoreFiles.listFiles(folder).stream()
+            .map(file -> file.getFileName().toString())
+            .filter(name -> name.compareTo(after) > 0)
+            .sorted()
+            .toList();
+    for (String name : Iterables.limit(names, FILES_A_PAGE)) {
+      reply.addFiles(describe(folder.resolve(name)));
     }
-    return Frame.of(Head.newBuilder().setCopyReply(reply));
+    return Frame.of(Head.newBuilder().setCopyReply(reply.setMore(names.size() > FILES_A_PAGE)));
   }
 
   private Frame part(Path folder, CopyRequest request, CopyReply.Builder reply) throws IOException {

@@ -36,6 +36,8 @@ public interface Receiver {
    */
   Optional<Path> lend(NodeId to, int group, long history, long index);
 
-  /** Whether a copy may take so many bytes more. It is asked before each part, off the loops. */
-  boolean hasRoomForCopy(int group, long bytes);
+  /**
+   * Whether a copy may take the bytes that it lacks. It is asked before each part, off the loops.
+   */
+  boolean hasRoomForCopy(int group, long lackingBytes, long copiedBytes);
 }

@@ -76,7 +76,7 @@ class CopySyncsTest implements Copy.Source {
   }
 
   @Override
-  public boolean hasRoomFor(long bytes) {
+  public boolean hasRoomFor(long lackingBytes, long copiedBytes) {
     return true;
   }
 

@@ -74,6 +74,16 @@ class CopyTest extends Stations {
   }
 
   @Test
+  void aListOfFilesMayBeLongerThanAFrame() throws IOException {
+    String longName = "n".repeat(190);
+    for (int number = 0; number * longName.length() <= Frame.MOST_HEAD_BYTES; number++) {
+      Files.createFile(lent.resolve(longName + number));
+    }
+
+    assertCopied(fetch(0));
+  }
+
+  @Test
   void aCopyGoesOnOverNewConnections() throws IOException {
     beforePart(4, toB::deadenConnections);
 

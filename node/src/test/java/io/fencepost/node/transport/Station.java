@@ -107,8 +107,8 @@ final class Station implements Receiver, AutoCloseable {
   }
 
   @Override
-  public boolean hasRoomForCopy(int group, long bytes) {
-    return hasRoom.test(bytes);
+  public boolean hasRoomForCopy(int group, long lackingBytes, long copiedBytes) {
+    return hasRoom.test(lackingBytes);
   }
 
   @Override
