@@ -62,8 +62,7 @@ class DamagedDiskTest {
       flipABitInEvery(suffix, "node-3");
       writers.awaitMore(100);
       nodes.launch("node-3");
-      // Damage that only the scrub finds stops the node, and the next start rebuilds it.
-      eventually().until(() -> restartIfStopped("node-3") && wasSetAside("node-3"));
+      eventually().until(() -> wasSetAside("node-3"));
       nodes.awaitCaughtUp();
 
       nodes.kill("node-1");
@@ -90,10 +89,8 @@ class DamagedDiskTest {
     cluster.wipe("node-3");
     nodes.launch("node-3");
 
-    eventually().until(() -> !nodes.isAlive("node-1"));
+    eventually().until(() -> wasSetAside("node-1") && allAreUp());
     assertThat(nodes.process("node-1").log()).content().contains("is damaged", "rebuilds");
-    nodes.launch("node-1");
-    eventually().until(() -> restartIfStopped("node-3") && allAreUp());
     nodes.kill("node-2");
     cluster.assertEveryUpdateArrivedOnceAndInOrder();
   }
@@ -101,15 +98,6 @@ class DamagedDiskTest {
   private void comeBack(String node) {
     cluster.processes().start(node);
     cluster.processes().awaitCaughtUp();
-  }
-
-  /** As a service manager would. Says whether the node was running. */
-  private boolean restartIfStopped(String node) {
-    boolean running = cluster.processes().isAlive(node);
-    if (!running) {
-      cluster.processes().launch(node);
-    }
-    return running;
   }
 
   private boolean allAreUp() {

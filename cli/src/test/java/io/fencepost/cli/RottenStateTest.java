@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import io.fencepost.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Every start makes {@code state/} anew, so damage there alone costs only a restart. */
+/** Every opening makes {@code state/} anew, so damage there alone needs no peer. */
 class RottenStateTest {
   private static final String VALUE = "x".repeat(1_000_000);
   private static final List<String> KEYS = IntStream.range(0, 20).mapToObj(n -> "p" + n).toList();
@@ -41,12 +42,11 @@ class RottenStateTest {
         .until(
             () -> {
               Throwable unused = catchThrowable(() -> KEYS.forEach(http::get));
-              return !nodes.isAlive("node-1");
+              return Files.readString(nodes.process("node-1").log()).contains("opens anew");
             });
-    assertThat(shard.resolve("replica/DAMAGED")).doesNotExist();
-
-    nodes.start("node-1");
     nodes.awaitReady();
+    assertThat(nodes.isAlive("node-1")).isTrue();
+    assertThat(shard.resolve("replica/DAMAGED")).doesNotExist();
 
     for (String key : KEYS) {
       assertThat(http.get(key).ok().at("/parts/records").asText().equals(VALUE)).as(key).isTrue();

@@ -141,8 +141,9 @@ public final class NodeDisk implements AutoCloseable {
       Set<Integer> soleGroups,
       Health health) {
     health.latch().whenTripped(notes::vouchForNothing);
+    Disk patchy = new PatchyDisk(files, health::diskWorks);
     LogOpening opening =
-        new LogOpening(logIn(data), files, settings, new LogNotes(notes), soleGroups);
+        new LogOpening(logIn(data), patchy, settings, new LogNotes(notes), soleGroups);
     try {
       return new NodeDisk(data, opening.open(), notes, opening, health).start();
     } catch (IOException e) {

@@ -108,7 +108,7 @@ public final class Snapshots {
     return DurableFiles.setAside(folderOfGroup.apply(group));
   }
 
-  void deleteDrafts(int group) throws IOException {
+  public void deleteDrafts(int group) throws IOException {
     for (Path draft : named(group, DRAFT)) {
       DurableFiles.deleteTree(draft);
     }

@@ -3,26 +3,18 @@ package io.fencepost.node.engine;
 import com.google.common.base.Throwables;
 import io.fencepost.core.Shard;
 import io.fencepost.node.base.DamagedDataException;
-import io.fencepost.node.base.Fatal;
 import io.fencepost.raft.Contradiction;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * What a running node does about a replica's files that are not what was written. The state in
- * memory may have come from them, so it stops. A marker makes the next start rebuild the replica.
+ * Why a running replica is closed, and opened anew as at a start.
+ *
+ * @param condemns whether its log or snapshot is known to be damaged. Otherwise the opening tells.
  */
-final class Damage {
-  private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
+record Damage(Throwable cause, boolean condemns) {
   private static final String MARKER = "DAMAGED";
-
-  private Damage() {}
 
   static Optional<DamagedDataException> in(Throwable thrown) {
     // Only an override makes terms leap. After any other contradiction this copy may be the true
@@ -37,25 +29,8 @@ final class Damage {
         .findFirst();
   }
 
+  /** Earlier versions stopped at damage, and left a marker for the next start. */
   static boolean isMarkedIn(Path folder) {
     return Files.exists(folder.resolve(MARKER));
-  }
-
-  /** Damage that cannot be marked is found again. */
-  static void markAndHalt(Path folder, DamagedDataException damage) {
-    try (FileChannel names = FileChannel.open(folder)) {
-      Files.writeString(
-          folder.resolve(MARKER),
-          "The next start rebuilds this replica.\n",
-          StandardOpenOption.CREATE,
-          StandardOpenOption.SYNC);
-      names.force(true);
-    } catch (IOException e) {
-      LOG.error("Could not mark {} as damaged", folder, e);
-    }
-    throw Fatal.stop(
-        "%s is damaged: %s. Start the node again, and it rebuilds from its peers."
-            .formatted(folder, damage.getMessage()),
-        damage);
   }
 }

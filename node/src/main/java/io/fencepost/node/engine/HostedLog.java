@@ -64,6 +64,11 @@ final class HostedLog implements ReplicatedLog {
   }
 
   @Override
+  public void reopen(Throwable why) {
+    host.closeFor(new Damage(why, false));
+  }
+
+  @Override
   public void snapshot() {
     host.saver.request();
   }

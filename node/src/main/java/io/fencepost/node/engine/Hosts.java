@@ -72,6 +72,11 @@ final class Hosts {
     return Services.outcomeOf(CompletableFuture.supplyAsync(opening, crew.loop));
   }
 
+  /** For one that has stopped. */
+  void forget(ReplicaHost host) {
+    byGroup.remove(host.group, host);
+  }
+
   /** A split's child asks for votes a moment before the other nodes have founded it. */
   void keepForNextHost(int group, Envelope envelope) {
     early.put(group, envelope);

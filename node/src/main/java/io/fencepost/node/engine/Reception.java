@@ -10,6 +10,7 @@ import io.fencepost.raft.Message;
 import io.fencepost.raft.NodeId;
 import io.fencepost.raft.ReplicaStatus;
 import io.fencepost.raft.Role;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -90,6 +91,11 @@ record Reception(Services node, Hosts hosts, Wanted wanted) implements Receiver 
     }
     host.saver.lent(index);
     return host.files.lend(index);
+  }
+
+  @Override
+  public void couldNotLend(int group, long index, IOException failure) {
+    Optional.ofNullable(hosts.get(group)).ifPresent(it -> it.files.couldNotRead(index, failure));
   }
 
   @Override

@@ -2,7 +2,9 @@ package io.fencepost.node.engine;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fencepost.node.base.FailedReadException;
 import io.fencepost.node.disk.Snapshots;
+import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.raft.Snapshot;
 import java.io.IOException;
@@ -14,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps, loads, lends and deletes one replica's snapshots, off the loop. Each piece of work waits
@@ -21,6 +25,8 @@ import java.util.function.Supplier;
  * it. Any thread may call it.
  */
 final class ReplicaFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaFiles.class);
+
   /** A follower that gets a rotten snapshot asks for it again at once. */
   private static final long REST_AFTER_SCRUB_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -97,6 +103,29 @@ final class ReplicaFiles {
     return Optional.of(folderOf(index)).filter(Files::isDirectory);
   }
 
+  /** For a host that has stopped. Returns once another may have the files. No loop may call it. */
+  void awaitEnd() {
+    CompletableFuture<Void> begun;
+    synchronized (this) {
+      begun = last;
+    }
+    Services.outcomeOf(begun.exceptionally(failure -> null));
+    try {
+      snapshots.deleteDrafts(host.group);
+    } catch (IOException stillInUse) {
+      LOG.debug("Shard {} leaves a draft for the next start to delete", host.group, stillInUse);
+    }
+  }
+
+  /** A snapshot that has been replaced meanwhile may be half deleted. */
+  void couldNotRead(long index, Exception failure) {
+    if (index == host.snapshotIndex()) {
+      host.fail(
+          "Could not read a snapshot",
+          FailureLatch.isDiskFailure(failure) ? new FailedReadException(failure) : failure);
+    }
+  }
+
   /** If the work fails, so do the host, the result and all later work. */
   CompletableFuture<Void> inTurn(String what, Work work) {
     return compose(
@@ -134,10 +163,7 @@ final class ReplicaFiles {
       snapshots.verify(folderOf(index));
       Optional.ofNullable(host.feed.listener()).ifPresent(it -> it.checkSnapshot(folderOf(index)));
     } catch (IOException | RuntimeException failure) {
-      // One that has been replaced meanwhile may be half deleted.
-      if (index == host.snapshotIndex()) {
-        host.fail("Could not read a snapshot", failure);
-      }
+      couldNotRead(index, failure);
     }
     restUntilNanos = System.nanoTime() + REST_AFTER_SCRUB_NANOS;
     scrubbing.set(false);

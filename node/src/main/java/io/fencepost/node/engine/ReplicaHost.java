@@ -3,6 +3,8 @@ package io.fencepost.node.engine;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.base.FailedReadException;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Participation;
@@ -31,7 +33,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +67,7 @@ final class ReplicaHost implements RaftHost {
   private final MarkWait marks;
   private final ClockNote clock;
   private final Duty ticking;
+  private final AtomicReference<@Nullable Damage> damage = new AtomicReference<>();
   private long storedTicket;
 
   /** Until it stores more than that, a replica that began guarded has promised nothing. */
@@ -204,18 +209,35 @@ final class ReplicaHost implements RaftHost {
   }
 
   /**
-   * Returns only if the disk is to blame, and then all the node's replicas are silent until they
-   * open anew. Otherwise it halts the process. After damage, the next start rebuilds the replica.
+   * After damage or a failed read, this replica opens anew. After any other failure of the disk,
+   * all the node's replicas do. Anything else halts the process.
    */
   void fail(String what, Throwable cause) {
     if (isStopped()) {
       return;
     }
     Path folder = node.disk().folderOf(group);
-    Damage.in(cause).ifPresent(damage -> Damage.markAndHalt(folder, damage));
-    if (!latch.absorbs(what + " in " + folder, cause)) {
+    Optional<DamagedDataException> found = Damage.in(cause);
+    if (found.isPresent()) {
+      closeFor(new Damage(found.get(), true));
+    } else if (FailedReadException.isIn(cause)) {
+      closeFor(new Damage(cause, false));
+    } else if (!latch.absorbs(what + " in " + folder, cause)) {
       throw Fatal.stop(what + " in " + folder, cause);
     }
+  }
+
+  /** It is silent from now on, since what it holds in memory may have come from those files. */
+  void closeFor(Damage found) {
+    if (!isStopped() && damage.compareAndSet(null, found)) {
+      stopped = true;
+      crew.loop.execute(this::stop);
+      node.reviewSoon().run();
+    }
+  }
+
+  Optional<Damage> damage() {
+    return Optional.ofNullable(damage.get());
   }
 
   // For the loop.
@@ -239,6 +261,9 @@ final class ReplicaHost implements RaftHost {
     ticking.wakeIn(Long.MAX_VALUE);
     feed.stop();
     fetcher.callOff();
+    if (status.role() == Role.LEADER) {
+      node.transport().leadsChanged();
+    }
   }
 
   /** As {@link #run}, but at once. The replica must not be in the middle of a call. */

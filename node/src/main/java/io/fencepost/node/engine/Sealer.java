@@ -175,7 +175,7 @@ final class Sealer implements AutoCloseable {
         seals.tidyUp(node.charter().get());
       }
     } catch (IOException | RuntimeException | Error thrown) {
-      String what = "Could not follow an override";
+      String what = "Could not replace a replica";
       if (!latch.isTripped() && !latch.absorbs(what, thrown)) {
         throw Fatal.stop(what, thrown);
       }

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  *
  * @param chores a few threads for whatever waits for the disk
  * @param charter the latest that the node has
+ * @param reviewSoon has {@link Successions#review} see to the replicas that have stopped
  */
 record Services(
     NodeId self,
@@ -36,7 +37,8 @@ record Services(
     Transfers transfers,
     RaftSettings settings,
     Supplier<Charter> charter,
-    Seals seals) {
+    Seals seals,
+    Runnable reviewSoon) {
 
   Snapshots snapshots() {
     return disk.snapshots();

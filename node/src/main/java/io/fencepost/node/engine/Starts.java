@@ -1,7 +1,9 @@
 package io.fencepost.node.engine;
 
 import io.fencepost.node.backup.Seeds;
+import io.fencepost.node.base.BadSectors;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.base.Fatal;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.disk.Found;
@@ -11,15 +13,19 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.raft.Members;
 import io.fencepost.raft.Position;
+import io.fencepost.raft.RaftReplica;
 import io.fencepost.raft.ReplicaState;
 import io.fencepost.raft.Snapshot;
 import io.fencepost.raft.Start;
 import io.fencepost.raft.StoredReplica;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,14 +43,16 @@ final class Starts {
   private final Hosts hosts;
   private final Seeds seeds;
 
-  /** What the disk holds of the groups that have had no host yet. */
+  /** What the disk holds of the groups that have no host. */
   private final Map<Integer, Found> found;
+
+  private final Set<Integer> reopened = ConcurrentHashMap.newKeySet();
 
   Starts(Services node, Hosts hosts, Seeds seeds) {
     this.seeds = seeds;
     this.node = node;
     this.hosts = hosts;
-    found = node.disk().found();
+    found = new ConcurrentHashMap<>(node.disk().found());
   }
 
   /** A tombstone answers whether or not its group has an owner here. */
@@ -61,7 +69,7 @@ final class Starts {
     return hosts.get(group) != null || found.containsKey(group);
   }
 
-  /** What can be used of the replica on the disk, for a group that has had no host yet. */
+  /** What can be used of the replica on the disk, for a group that has no host. */
   Optional<StoredReplica> unopened(int group) {
     return Optional.ofNullable(found.get(group))
         .map(
@@ -74,6 +82,28 @@ final class Starts {
   boolean holdsReplica(int group) {
     ReplicaHost host = hosts.get(group);
     return host == null ? found.containsKey(group) : !host.isTombstone();
+  }
+
+  /**
+   * Leaves the group as a start finds it, if its replica has stopped at damage, and says whether it
+   * had. The replica has forgotten nothing, so if it was sound it needs no guard.
+   */
+  boolean closeIfDamaged(int group) {
+    ReplicaHost host = hosts.get(group);
+    Damage damage = host == null ? null : host.damage().orElse(null);
+    if (host == null || damage == null) {
+      return false;
+    }
+    LOG.error("Shard {} has met a file that is damaged, and opens anew", group, damage.cause());
+    StoredReplica stored = host.halt();
+    Start start = host.inspect(RaftReplica::status).sound() ? Start.TRUSTED : Start.GUARDED;
+    Optional.ofNullable(host.feed.listener()).ifPresent(LogListener::closed);
+    host.files.awaitEnd();
+    reopened.add(group);
+    found.put(
+        group, new Found(stored, start, damage.condemns() ? damage.cause().getMessage() : null));
+    hosts.forget(host);
+    return true;
   }
 
   ReplicaHost open(ShardLayout layout, boolean founding, LogListener listener) throws IOException {
@@ -130,7 +160,11 @@ final class Starts {
       return hosts.open(group, own.stored(), own.start(), listener);
     } catch (DamagedDataException damage) {
       if (alone) {
-        throw SoleReplica.damaged(damage.getMessage());
+        IOException refusal = SoleReplica.damaged(damage.getMessage());
+        if (reopened.contains(group)) {
+          throw Fatal.stop("Shard " + group + ": " + refusal.getMessage(), damage);
+        }
+        throw refusal;
       }
       LOG.error(
           "Shard {} is damaged, and rebuilds from its peers. Its files are now in {}",
@@ -141,7 +175,7 @@ final class Starts {
     }
   }
 
-  private void load(int group, Found own, LogListener listener) {
+  private void load(int group, Found own, LogListener listener) throws IOException {
     if (own.damage() != null) {
       throw new DamagedDataException(own.damage());
     } else if (Damage.isMarkedIn(node.disk().folderOf(group))) {
@@ -149,9 +183,16 @@ final class Starts {
     }
     ReplicaState state = own.stored().state();
     Snapshot snapshot = state.snapshot();
-    if (snapshot != null) {
+    if (snapshot == null) {
+      return;
+    }
+    try {
       Services.outcomeOf(
           ReplicaFiles.load(node.snapshots(), group, state.history(), snapshot, listener));
+    } catch (UncheckedIOException failed) {
+      Path folder = node.snapshots().folderOf(group, state.history(), snapshot.index());
+      Path file = BadSectors.findIn(folder, node.health()::diskWorks).orElseThrow(() -> failed);
+      throw new DamagedDataException(file + " cannot be read", failed);
     }
   }
 

@@ -75,7 +75,7 @@ final class Successions {
         });
   }
 
-  /** For each charter, and after an opening that the charter or a seal has overtaken. */
+  /** For each charter, after damage, and after an opening that a charter or seal has overtaken. */
   void review() throws IOException {
     hosts.all().stream().filter(host -> !host.isAdmitted()).forEach(ReplicaHost::halt);
     // The placement group comes first, and a child before the parent that might found it.
@@ -114,8 +114,13 @@ final class Successions {
     }
   }
 
-  /** Says whether it has given the group another host. */
+  /** Says whether the group needs its owner to open it anew. */
   private boolean settle(int group, boolean opening) throws IOException {
+    boolean closed = starts.closeIfDamaged(group);
+    return followCharter(group, opening) || closed;
+  }
+
+  private boolean followCharter(int group, boolean opening) throws IOException {
     Charter charter = node.charter().get();
     long history = Histories.of(charter, group);
     Optional<Origin> origin = Histories.originOf(charter, group);

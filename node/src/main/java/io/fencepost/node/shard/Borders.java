@@ -11,6 +11,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
+import io.fencepost.node.base.BadSectors;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.HashRange;
@@ -116,7 +117,7 @@ final class Borders {
   }
 
   private void read(Path file, Map<Long, Split> into) throws IOException {
-    byte[] note = Files.readAllBytes(file);
+    byte[] note = BadSectors.readOrNothing(file);
     byte[] content = Arrays.copyOf(note, Math.max(0, note.length - TRAILER_BYTES));
     try {
       if (Arrays.equals(note, withChecksum(content))) {

@@ -5,7 +5,6 @@ import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Commons;
-import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
@@ -149,19 +148,6 @@ final class Surroundings implements AutoCloseable {
     long heldBytes = holdings.all().stream().mapToLong(Replica::backlogBytes).sum();
     bytesForBacklogs = DiskRoom.bytesForBacklogs(health.room(), heldBytes);
     health.offerForBacklogs(diskBudgetBytes());
-  }
-
-  /** As {@link #failOrStop}. After damage, the next start rebuilds the replica in that folder. */
-  void failShard(int id, Throwable cause) {
-    if (cause instanceof DamagedDataException && !latch.isTripped()) {
-      // The state is made anew at a start, whose checks tell whether the snapshot is damaged too.
-      throw Fatal.stop(
-          "Shard "
-              + id
-              + " is damaged. Start the node again, and it rebuilds from its own log if that is sound, or else from its peers.",
-          cause);
-    }
-    failOrStop("Shard " + id + " cannot go on", cause);
   }
 
   boolean hasRoomForLog() {

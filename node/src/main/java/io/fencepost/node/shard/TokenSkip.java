@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.primitives.Longs;
 import io.fencepost.core.Shard;
+import io.fencepost.node.base.BadSectors;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Limits;
 import java.io.IOException;
@@ -97,7 +98,7 @@ final class TokenSkip {
   /** An older version's note is empty. */
   private static long read(Path note) {
     try {
-      byte[] bytes = Files.readAllBytes(note);
+      byte[] bytes = BadSectors.readOrNothing(note);
       return bytes.length < Long.BYTES
           ? 0
           : Longs.constrainToRange(Longs.fromByteArray(bytes), 0, MOST);

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.core.port.Storage.Visitor;
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.base.FailedReadException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -80,6 +81,13 @@ final class Rocks implements AutoCloseable {
         : new IllegalStateException("The shard's state cannot be used: " + e.getMessage(), e);
   }
 
+  static RuntimeException failedRead(RocksDBException e) {
+    RuntimeException failure = failure(e);
+    return failure instanceof UncheckedIOException
+        ? new UncheckedIOException(new FailedReadException(failure))
+        : failure;
+  }
+
   RocksDB db() {
     return db;
   }
@@ -97,7 +105,7 @@ final class Rocks implements AutoCloseable {
     try {
       return db.get(family(table), key);
     } catch (RocksDBException e) {
-      throw failure(e);
+      throw failedRead(e);
     }
   }
 
@@ -179,7 +187,7 @@ final class Rocks implements AutoCloseable {
       rows.status();
       return true;
     } catch (RocksDBException e) {
-      throw failure(e);
+      throw failedRead(e);
     }
   }
 

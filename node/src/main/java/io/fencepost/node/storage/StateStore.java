@@ -216,7 +216,7 @@ public final class StateStore implements Storage, AutoCloseable {
     records.dropFrom(at);
   }
 
-  /** Replaces the tables by the snapshot's, and returns its image. Damage leaves them empty. */
+  /** Replaces the tables by the snapshot's, and returns its image. A failure leaves them empty. */
   public ShardImage load(Path snapshot) {
     callOffCompacting();
     inUse.writeLock().lock();
@@ -232,10 +232,10 @@ public final class StateStore implements Storage, AutoCloseable {
         records.load(SnapshotFiles.recordFiles(snapshot));
         snapshotTableBytes = SnapshotFiles.tableBytes(snapshot);
         return image;
-      } catch (DamagedDataException damage) {
+      } catch (DamagedDataException | UncheckedIOException | IOException failed) {
         closeAndEmpty();
         reopen(ALL_KEYS);
-        throw damage;
+        throw failed;
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -431,7 +431,7 @@ public final class StateStore implements Storage, AutoCloseable {
       reader.verifyChecksum();
     } catch (RocksDBException e) {
       if (Files.exists(file) && isWhole.test(file)) {
-        throw Rocks.failure(e);
+        throw Rocks.failedRead(e);
       }
     }
   }

@@ -81,8 +81,6 @@ final class Lender implements AutoCloseable {
       if (!thread.isShutdown()) {
         peer.send(Sockets.BULK, replyTo(peer, request));
       }
-    } catch (IOException e) {
-      latch.trip("Could not read a snapshot", e);
     } catch (RuntimeException e) {
       if (!latch.absorbs("Could not lend a snapshot", e)) {
         throw e;
@@ -92,7 +90,7 @@ final class Lender implements AutoCloseable {
     }
   }
 
-  private Frame replyTo(Peer peer, CopyRequest request) throws IOException {
+  private Frame replyTo(Peer peer, CopyRequest request) {
     CopyReply.Builder reply = CopyReply.newBuilder().setId(request.getId());
     Optional<Path> folder =
         receiver.lend(peer.id, request.getGroup(), request.getHistory(), request.getIndex());
@@ -103,9 +101,11 @@ final class Lender implements AutoCloseable {
             : list(folder.get(), request.getAfter(), reply);
       }
     } catch (NoSuchFileException discarded) {
-      reply.clearFiles();
+      // The asker is told so below.
+    } catch (IOException failed) {
+      receiver.couldNotLend(request.getGroup(), request.getIndex(), failed);
     }
-    return Frame.of(Head.newBuilder().setCopyReply(reply.setGone(true)));
+    return Frame.of(Head.newBuilder().setCopyReply(reply.clearFiles().setGone(true)));
   }
 
   private static Frame list(Path folder, String after, CopyReply.Builder reply) throws IOException {

@@ -3,6 +3,7 @@ package io.fencepost.node.transport;
 import io.fencepost.raft.Envelope;
 import io.fencepost.raft.Lead;
 import io.fencepost.raft.NodeId;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +36,9 @@ public interface Receiver {
    * thread that may block. The folder should stay for as long as that goes on, and 15 s more.
    */
   Optional<Path> lend(NodeId to, int group, long history, long index);
+
+  /** A file of that snapshot could not be read. */
+  void couldNotLend(int group, long index, IOException failure);
 
   /**
    * Whether a copy may take the bytes that it lacks. It is asked before each part, off the loops.

@@ -21,6 +21,7 @@ import io.fencepost.raft.log.Disk;
 import io.fencepost.raft.log.LogSettings;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,10 @@ final class LocalDisk implements AutoCloseable {
   final AtomicLong changesLeft = new AtomicLong(Long.MAX_VALUE);
 
   volatile Runnable beforeRead = () -> {};
+
+  /** In each file of the log, a read of these bytes fails. */
+  volatile Set<Long> badOffsets = Set.of();
+
   Set<Integer> soleGroups = Set.of();
   long freeBytes = 1L << 40;
   Health health;
@@ -170,6 +175,11 @@ final class LocalDisk implements AutoCloseable {
             syncs.incrementAndGet();
           } else if (method.getName().equals("read")) {
             beforeRead.run();
+            long from = (long) arguments[0];
+            long until = from + ((ByteBuffer) arguments[1]).remaining();
+            if (badOffsets.stream().anyMatch(at -> from <= at && at < until)) {
+              throw new IOException("Input/output error");
+            }
           }
           try {
             Object result = method.invoke(real, arguments);

@@ -154,6 +154,51 @@ class NodeDiskTest {
   }
 
   @Test
+  void aBadSectorAmongTheCopiesOfBatchesCostsNothing() {
+    local.start();
+    local.storeEntries(0, 2, 40);
+    local.badOffsets = Set.of(10L);
+
+    assertThat(foundAtStart(0).stored().last().index()).isEqualTo(40);
+  }
+
+  @Test
+  void aBadSectorAmongTheEntriesIsDamageAndNoFailureOfTheDisk() {
+    NodeDisk disk = local.start();
+    local.storeEntries(0, 2, 60);
+    long sector = 3L * LocalDisk.SETTINGS.slotBytes();
+    local.badOffsets = Set.of(sector + 100, sector + 200, sector + 300);
+
+    assertThatThrownBy(disk.read(0, 2, 1 << 20)::join)
+        .hasCauseInstanceOf(DamagedDataException.class);
+    assertThat(foundAtStart(0).damage()).isNotNull();
+    assertThat(local.health.latch().isTripped()).isFalse();
+  }
+
+  @Test
+  void badSectorsInABatchAndInItsCopyDoNotPassForTheEndOfTheLog() {
+    local.start();
+    local.storeEntries(0, 2, 60);
+    int slotBytes = LocalDisk.SETTINGS.slotBytes();
+    local.badOffsets = Set.of(0L, (long) slotBytes, 2L * slotBytes + 9_000);
+
+    assertThat(local.start().found()).isEmpty();
+    assertThat(local.data.resolve("log.damaged")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void readsThatFailWithTheWholeDiskAreNoDamage() {
+    local.start();
+    local.storeEntries(0, 2, 60);
+    local.badOffsets = Set.of(2L * LocalDisk.SETTINGS.slotBytes() + 5_000);
+    local.freeBytes = 0;
+    assertThatThrownBy(local::start).hasMessageContaining("Input/output error");
+
+    local.badOffsets = Set.of();
+    assertThat(foundAtStart(0).stored().last().index()).isEqualTo(60);
+  }
+
+  @Test
   void aLogThatHasLostItsListOfFilesIsSetAside() throws IOException {
     local.start();
     local.storeEntries(0, 2, 3);

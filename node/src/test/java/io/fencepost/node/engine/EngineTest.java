@@ -131,6 +131,71 @@ class EngineTest {
   }
 
   @Test
+  void aSnapshotThatCannotBeReadIsRebuilt() throws IOException {
+    found("a", "b", "c");
+    String follower = nodes.followers().get(0);
+    Path saved = nodes.snapshot(follower).resolve(Words.FILE);
+    nodes.stop(follower);
+    makeUnreadable(saved);
+
+    nodes.start(follower);
+    nodes.commit("two");
+
+    nodes.awaitWords(follower, "one", "two");
+    assertThat(nodes.folderOn(follower).resolveSibling("replica.damaged")).isNotEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeaderThatLendsABadSnapshotIsRebuiltWhileItsNodeRuns(boolean readable) throws IOException {
+    found("a", "b", "c");
+    String leader = nodes.leader();
+    String follower = nodes.followers().get(0);
+    nodes.snapshot(leader);
+    nodes.commit("two");
+    Path saved = nodes.snapshot(leader).resolve(Words.FILE);
+    if (readable) {
+      Files.writeString(saved, "own\ntwo\n");
+    } else {
+      makeUnreadable(saved);
+    }
+    Words before = nodes.on(leader);
+
+    nodes.hostOn(leader).files.lend(nodes.hostOn(leader).snapshotIndex());
+    eventually().until(() -> nodes.on(leader) != before);
+    nodes.commit("three");
+
+    List.of(leader, follower).forEach(node -> nodes.awaitWords(node, "one", "two", "three"));
+    assertThat(nodes.folderOn(leader).resolveSibling("replica.damaged")).isNotEmptyDirectory();
+    assertThat(nodes.healthOf(leader).latch().isTripped()).as("the node's latch").isFalse();
+  }
+
+  @Test
+  void aDamagedStateIsMadeAnewFromItsOwnLogEvenBesideADeadNode() {
+    found("a", "b", "c");
+    String leader = nodes.leader();
+    nodes.snapshot(leader);
+    nodes.commit("two");
+    eventually()
+        .until(() -> nodes.followers().stream().allMatch(it -> nodes.hostOn(it).status().sound()));
+    nodes.stop(nodes.followers().get(0));
+    Words before = nodes.on(leader);
+
+    before.log.reopen(new DamagedDataException("planted"));
+    eventually().until(() -> nodes.on(leader) != before);
+    nodes.commit("three");
+
+    nodes.awaitWords(leader, "one", "two", "three");
+    assertThat(nodes.folderOn(leader).resolveSibling("replica.damaged")).doesNotExist();
+  }
+
+  /** A folder opens as a file does, and then every read fails. */
+  private static void makeUnreadable(Path file) throws IOException {
+    Files.delete(file);
+    Files.createDirectory(file);
+  }
+
+  @Test
   void aSoleVoterThatIsDamagedOrEmptyIsRefusedAndLosesNothingByThat() throws IOException {
     found("a");
     Path saved = nodes.snapshot("a").resolve(Words.FILE);

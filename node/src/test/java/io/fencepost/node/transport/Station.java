@@ -11,6 +11,8 @@ import io.fencepost.raft.Message;
 import io.fencepost.raft.NodeId;
 import io.fencepost.raft.Restarts;
 import io.fencepost.targets.ConnectionPolicy;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +106,11 @@ final class Station implements Receiver, AutoCloseable {
   @Override
   public Optional<Path> lend(NodeId to, int group, long history, long index) {
     return lent.get();
+  }
+
+  @Override
+  public void couldNotLend(int group, long index, IOException failure) {
+    throw new UncheckedIOException(failure);
   }
 
   @Override

@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class DamagedLogException extends IOException {
   private static final long serialVersionUID = 1L;
 
-  DamagedLogException(String message) {
+  public DamagedLogException(String message) {
     super(message);
   }
 }

@@ -1,7 +1,9 @@
 package io.fencepost.node.storage.records;
 
+import io.fencepost.node.base.FailedReadException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -36,7 +38,7 @@ final class RowFile {
     byte[] rows = BUFFERS.get();
     int end = 0;
     int passedBytes = 0;
-    for (int read; (read = in.read(rows, end, rows.length - end)) > 0; ) {
+    for (int read; (read = fill(in, rows, end)) > 0; ) {
       checksum.update(rows, end, read);
       end += read;
       int offset = 0;
@@ -56,5 +58,15 @@ final class RowFile {
       throw Rows.damaged();
     }
     return checksum.getValue();
+  }
+
+  private static int fill(InputStream in, byte[] rows, int from) throws IOException {
+    try {
+      return in.read(rows, from, rows.length - from);
+    } catch (ClosedChannelException stopping) {
+      throw stopping;
+    } catch (IOException e) {
+      throw new FailedReadException(e);
+    }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.util.Objects.requireNonNull;
 
 import io.fencepost.node.base.DamagedDataException;
+import io.fencepost.node.base.FailedReadException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -63,7 +64,7 @@ final class Segment {
     } catch (ClosedChannelException deleted) {
       return false;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException(new FailedReadException(e));
     }
   }
 
