@@ -6,14 +6,25 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** The fencepost command of an earlier commit, built from the repository's history. */
-record EarlierVersion(Path jars) {
+record EarlierVersion(Path jars, boolean hasOneLog) {
   private static final int LACKS_HISTORY = 3;
 
   /** Skips the test in a copy that lacks the history. */
   static EarlierVersion of(String commit) throws IOException, InterruptedException {
     CommandRun build = CommandRun.of(new ProcessBuilder("../lab/harness/earlier-build", commit));
     assumeFalse(build.exitCode() == LACKS_HISTORY, "No upgrade was tested. " + build.err());
-    return new EarlierVersion(Path.of(build.assertSucceeded().out().strip()));
+    return new EarlierVersion(Path.of(build.assertSucceeded().out().strip()), false);
+  }
+
+  /** This very code, as the release that will follow it: with a newer format and greeting. */
+  static EarlierVersion next() throws IOException, InterruptedException {
+    CommandRun build = CommandRun.of(new ProcessBuilder("../lab/harness/next-build"));
+    return new EarlierVersion(Path.of(build.assertSucceeded().out().strip()), false);
+  }
+
+  /** For a version that had two engines, and ran SOFAJRaft by default. */
+  EarlierVersion withOneLog() {
+    return new EarlierVersion(jars, true);
   }
 
   CommandRun run(Path cluster, Object... arguments) throws IOException, InterruptedException {
@@ -24,6 +35,9 @@ record EarlierVersion(Path jars) {
     ProcessBuilder command = CommandRun.builder(arguments);
     command.command().add("--dir=" + cluster);
     command.environment().put("CLASSPATH", jars + "/*");
+    if (hasOneLog) {
+      command.environment().put("FENCEPOST_ENGINE", "own");
+    }
     return command;
   }
 }

@@ -16,7 +16,9 @@ enum StoredCluster {
   FORMAT_4("cffc0f2", 5_200),
   FORMAT_5("37e73a2e", 5_600),
   FORMAT_7("9e7cae9c", 4_800),
-  FORMAT_7_WITH_LOSSES("2fc462dc", 4_400);
+  FORMAT_7_WITH_LOSSES("2fc462dc", 4_400),
+  FORMAT_8("c5c8a0c9", 4_000),
+  FORMAT_8_WITH_ONE_LOG("c5c8a0c9", 3_600);
 
   /** Where it was made. Its config files say so. */
   static final Path ORIGIN = Path.of("/tmp/fencepost-fixture");
@@ -42,7 +44,13 @@ enum StoredCluster {
   }
 
   Path archive() {
-    return Path.of("../lab/fixtures", commit + ".tar.gz").toAbsolutePath();
+    String name = commit + (hasOneLog() ? "-one-log" : "");
+    return Path.of("../lab/fixtures", name + ".tar.gz").toAbsolutePath();
+  }
+
+  /** Whether our own engine wrote it, and not SOFAJRaft. It then comes with a backup. */
+  boolean hasOneLog() {
+    return compareTo(FORMAT_8_WITH_ONE_LOG) >= 0;
   }
 
   boolean hasEvents() {

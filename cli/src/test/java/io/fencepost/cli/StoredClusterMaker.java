@@ -51,7 +51,8 @@ final class StoredClusterMaker {
     this.stored = stored;
     this.postgres = postgres;
     this.mariadb = mariadb;
-    earlier = EarlierVersion.of(stored.commit);
+    EarlierVersion version = EarlierVersion.of(stored.commit);
+    earlier = stored.hasOneLog() ? version.withOneLog() : version;
     run("cluster", "up", "--port=" + stored.basePort, "--shards=2", "--databases=records,billing");
     cluster = LocalCluster.open(ORIGIN);
     node = new HttpNode(cluster.process("node-1"));
@@ -87,11 +88,10 @@ final class StoredClusterMaker {
     eventually().until(() -> figure("clinic", "pending") == 2 && figure("ward", "pending") == 2);
 
     cluster.kill("billing");
-    run("database", "pause", "lab");
-    updateAll("second");
     run("shards", "split", "0", "--yes", "--wait");
-    updateAll("third");
     overrideWithoutNode3();
+    updateAll("second");
+    updateAll("third");
     awaitPending(0, List.of("records", "charges"));
     postgres.kill();
     updateAll("last");
@@ -102,6 +102,9 @@ final class StoredClusterMaker {
 
     for (int patient = 1; patient <= PATIENTS + 1; patient++) {
       told.withObject("/records").set("" + patient, StoredCluster.read(node, patient).ok());
+    }
+    if (stored.hasOneLog()) {
+      run("backup", "create", "--to=" + ORIGIN.resolve("backup"));
     }
     run("cluster", "down");
     Files.writeString(ORIGIN.resolve("told.json"), told.toPrettyString());
@@ -231,6 +234,8 @@ final class StoredClusterMaker {
     run("cluster", "start", "billing");
     run("nodes", "override-guard", "--yes");
     cluster.kill("billing");
+    // No sooner, since the override imports every database.
+    run("database", "pause", "lab", "--stopped=node-3");
     updateAll("overridden");
     run("cluster", "start", "node-3");
     eventually().until(() -> cluster.status().at("/nodes/2/state").asText().equals("up"));

@@ -1,0 +1,7 @@
+package io.fencepost.cli;
+
+class StoredFormat4Test extends StoredClusterTest {
+  StoredFormat4Test() {
+    super(StoredCluster.FORMAT_4);
+  }
+}

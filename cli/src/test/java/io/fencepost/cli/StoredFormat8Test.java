@@ -1,0 +1,7 @@
+package io.fencepost.cli;
+
+class StoredFormat8Test extends StoredClusterTest {
+  StoredFormat8Test() {
+    super(StoredCluster.FORMAT_8);
+  }
+}
