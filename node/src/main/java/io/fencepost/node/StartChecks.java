@@ -2,6 +2,7 @@ package io.fencepost.node;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import io.fencepost.core.state.Formats;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
@@ -127,7 +128,7 @@ final class StartChecks {
             .map(peer -> peer.getCharter().getClusterId())
             .filter(id -> !id.equals(cluster))
             .toList();
-    if (others.size() > (config.peers().size() + 1) / 2) {
+    if (areMost(config, others.size())) {
       throw foreignFolder(
           config, "cluster %s, but the peers belong to %s".formatted(cluster, others.get(0)));
     }
@@ -142,12 +143,34 @@ final class StartChecks {
             .filter(it -> it.getClusterId().equals(own.getClusterId()))
             .filter(it -> !Charters.isSameFounding(it, own))
             .count();
-    if (others > (config.peers().size() + 1) / 2) {
+    if (areMost(config, others)) {
       throw foreignFolder(
           config,
           "another founding of cluster %s than the peers do, since `init` has been run twice"
               .formatted(own.getClusterId()));
     }
+  }
+
+  /**
+   * Whoever upgrades node by node is stopped at the first, while the rest still serve. A few that
+   * were forgotten keep nobody from starting, since the greeting turns them away.
+   */
+  static void earlierVersionHasStopped(NodeConfig config, List<Identity> peers) {
+    List<String> earlier =
+        peers.stream()
+            .filter(peer -> peer.getFounded() && peer.getFormat() < Formats.ONE_ENGINE)
+            .map(peer -> peer.getMember().getName())
+            .sorted()
+            .toList();
+    if (areMost(config, earlier.size())) {
+      throw new StartException(
+          "%s run an earlier version, which cannot replicate with this one. Nothing was changed here. Stop all nodes, and then start each in the new version."
+              .formatted(String.join(" and ", earlier)));
+    }
+  }
+
+  private static boolean areMost(NodeConfig config, long nodes) {
+    return nodes > (config.peers().size() + 1) / 2;
   }
 
   private static StartException foreignFolder(NodeConfig config, String owner) {

@@ -135,8 +135,14 @@ public final class Formats {
   /** Adoptions of a row's token alone. An older replica would give the part another token. */
   public static final int ADOPTED_TOKENS = 8;
 
+  /**
+   * All nodes stop for the upgrade to this one. No node of an earlier one can be a peer or open a
+   * folder again, so what it brings needs no gate.
+   */
+  public static final int ONE_ENGINE = 9;
+
   /** The newest that this version reads. Since format 5, nodes say so. */
-  public static final int NEWEST = 8;
+  public static final int NEWEST = 9;
 
   /** Only a node can add which of its peers are old. */
   public static final Failure NOT_REACHED =

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>It writes a draft of the log, and beside each replica's folder a new one, with links to the
  *       snapshot's files. After a crash it begins again, since the old files are whole.
- *   <li>It renames the draft. From then on only the new files count.
+ *   <li>It shuts earlier versions out, and renames the draft. From then on only the new files count.
  *   <li>It puts each new folder in the old one's place, and at last gives the log its own name.
  *       After a crash it goes on with that.
  * </ol>
@@ -78,29 +78,34 @@ public final class Conversion {
   }
 
   /**
-   * Does nothing if there is nothing to convert. The folder's stamp must keep earlier versions out
-   * already: what they wrote to the old files would be lost.
+   * Until the drafts are whole, a failure leaves the folder as the earlier version had it.
    *
    * @param data the folder of the node's shards
+   * @param shutOutEarlierVersions is run before the new files count, also if there is nothing to
+   *     convert. What an earlier version wrote to the old files after that would be lost
    * @throws UncheckedIOException if the disk fails, or a group's only replica is lost or damaged
    */
-  public static void runIfDue(Path data, Charter charter, String self) {
+  public static void runIfDue(Path data, Charter charter, String self, Runnable shutOutEarlierVersions) {
     try {
-      new Conversion(data, charter, self, () -> {}).run();
+      new Conversion(data, charter, self, () -> {}).run(shutOutEarlierVersions);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot convert " + data + ": " + e.getMessage(), e);
     }
   }
 
-  void run() throws IOException {
+  void run(Runnable shutOutEarlierVersions) throws IOException {
     Path converted = beside(logFolder, CONVERTED);
-    if (Files.notExists(converted) && holdsOldReplicas()) {
+    boolean begins = Files.notExists(converted) && holdsOldReplicas();
+    if (begins) {
       if (Files.exists(logFolder)) {
         throw new IOException(
             "It mixes files from before and after its conversion. Put one whole copy of the data folder in its place, or empty it so that the node rebuilds from its peers.");
       }
-      LOG.info("Converting {} to one log. No earlier version can open it afterwards", data);
-      writeDrafts();
+      LOG.info("Converting {} to one log", data);
+      writeDraftsOrNothing();
+    }
+    shutOutEarlierVersions.run();
+    if (begins) {
       DurableFiles.rename(beside(logFolder, DRAFT), converted);
       afterStep.run();
     }
@@ -117,17 +122,37 @@ public final class Conversion {
     return NodeDisk.groupsIn(data).stream().anyMatch(group -> oldFolderOf(group).isOld());
   }
 
+  /** They may have filled the disk that the earlier version needs. */
+  private void writeDraftsOrNothing() throws IOException {
+    discardDrafts();
+    try {
+      writeDrafts();
+    } catch (IOException | UncheckedIOException failed) {
+      try {
+        discardDrafts();
+      } catch (IOException alsoFailed) {
+        failed.addSuppressed(alsoFailed);
+      }
+      throw failed;
+    }
+  }
+
+  private void discardDrafts() throws IOException {
+    DurableFiles.deleteTree(beside(logFolder, DRAFT));
+    for (int group : NodeDisk.groupsIn(data)) {
+      for (String ending : Set.of(DRAFT, CONVERTED, LOST, TAKEN_BACK)) {
+        DurableFiles.deleteTree(beside(NodeDisk.folderOf(data, group), ending));
+      }
+    }
+  }
+
   private void writeDrafts() throws IOException {
     Path draft = beside(logFolder, DRAFT);
-    DurableFiles.deleteTree(draft);
     DurableFolders.create(draft);
     try (NodeLog log =
         SegmentedLog.open(
             new FileDisk(draft), LogSettings.DEFAULTS, new SecureRandom()::nextLong)) {
       for (int group : NodeDisk.groupsIn(data)) {
-        for (String ending : Set.of(DRAFT, CONVERTED, LOST, TAKEN_BACK)) {
-          DurableFiles.deleteTree(beside(NodeDisk.folderOf(data, group), ending));
-        }
         afterStep.run();
         convert(group, record -> append(log, group, record));
       }

@@ -26,7 +26,12 @@ import io.fencepost.raft.ReplicaState;
 import io.fencepost.raft.ReplicaState.Loss;
 import io.fencepost.raft.Snapshot;
 import io.fencepost.raft.StoredReplica;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -44,6 +49,7 @@ class ConversionTest {
   private static final String LARGE = "x".repeat(4 << 20);
 
   @TempDir Path data;
+  private boolean isShutOut;
   private final Charter.Builder charter = Charter.newBuilder();
 
   ConversionTest() {
@@ -230,6 +236,47 @@ class ConversionTest {
     assertThatThrownBy(this::start).hasMessageContaining("mixes files");
   }
 
+  @Test
+  void theOldFilesAreWholeForAsLongAsAnEarlierVersionCouldStart() throws IOException {
+    usual(0);
+    usual(1);
+    Map<Path, String> before = contents();
+    for (int steps = 1; isCutShortAfter(steps) && !isShutOut; steps++) {
+      assertThat(contents()).containsAllEntriesOf(before);
+      assertThat(data.resolve("log.converted")).doesNotExist();
+    }
+    assertThat(isShutOut).isTrue();
+  }
+
+  @Test
+  void aConversionThatFailsLeavesNothingBehind() throws IOException {
+    usual(0);
+    usual(1);
+    Map<Path, String> before = contents();
+    Runnable fullDisk =
+        () -> {
+          if (Files.exists(NodeDisk.folderOf(data, 1).resolveSibling("replica.converted"))) {
+            throw new UncheckedIOException(new IOException("No space left on device"));
+          }
+        };
+    Conversion conversion = new Conversion(data, charter.build(), "a", fullDisk);
+
+    assertThatThrownBy(() -> conversion.run(() -> isShutOut = true)).hasMessageContaining("space");
+
+    assertThat(isShutOut).isFalse();
+    assertThat(contents()).isEqualTo(before);
+  }
+
+  private Map<Path, String> contents() throws IOException {
+    Map<Path, String> contents = new HashMap<>();
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        contents.put(file, Files.readString(file, ISO_8859_1));
+      }
+    }
+    return contents;
+  }
+
   private static void assertThatTheMovingShardIsWhole(NodeDisk disk) throws IOException {
     List<NodeId> before = ids("a b " + OldFiles.address('z'));
     Snapshot snapshot = Snapshot.founding(new Position(2, 6), Members.of(before));
@@ -262,7 +309,7 @@ class ConversionTest {
           }
         };
     try {
-      new Conversion(data, charter.build(), "a", afterStep).run();
+      new Conversion(data, charter.build(), "a", afterStep).run(() -> isShutOut = true);
       return false;
     } catch (CancellationException cut) {
       return true;
@@ -270,7 +317,7 @@ class ConversionTest {
   }
 
   private NodeDisk start() {
-    Conversion.runIfDue(data, charter.build(), "a");
+    Conversion.runIfDue(data, charter.build(), "a", () -> isShutOut = true);
     Health health = new Health("a", data.resolve("probe"), () -> new Room(1L << 40, 0, false));
     return NodeDisk.open(data, charter.build(), "a", Optional.empty(), health);
   }

@@ -43,7 +43,7 @@ class ConvertedMoveTest {
         Files.copy(file, replica.resolve(zip.getPath(node).relativize(file).toString()));
       }
     }
-    Conversion.runIfDue(data, charter, node);
+    Conversion.runIfDue(data, charter, node, () -> {});
     Health health = new Health(node, root.resolve("probe"), () -> new Room(1L << 40, 0, false));
     try (NodeDisk disk = NodeDisk.open(data, charter, node, Optional.empty(), health)) {
       return requireNonNull(disk.found().get(7)).stored();
