@@ -91,7 +91,8 @@ class FullStopUpgradeTest {
     int port = HostAndPort.fromString(node.getReplicationAddress()).getPort();
     ServerSocket taken = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
     try (taken) {
-      return CommandRun.of("node", "--config", folder.resolve("config/" + node.getName() + ".json"));
+      return CommandRun.of(
+          "node", "--config", folder.resolve("config/" + node.getName() + ".json"));
     }
   }
 }

@@ -14,7 +14,9 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The next release takes this one's folders over, node by node. Writers throw if an update fails. */
+/**
+ * The next release takes this one's folders over, node by node. Writers throw if an update fails.
+ */
 class RollingUpgradeTest {
   private static final int NEXT_FORMAT = Formats.NEWEST + 1;
 

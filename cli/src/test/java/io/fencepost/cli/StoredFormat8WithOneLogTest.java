@@ -17,7 +17,8 @@ class StoredFormat8WithOneLogTest extends StoredClusterTest {
     Path backup = folder.resolve("backup");
 
     CommandRun.here("backup", "verify", backup).assertSucceeded();
-    CommandRun.of("cluster", "up", "--port=0", "--dir", drill, "--restore", backup).assertSucceeded();
+    CommandRun.of("cluster", "up", "--port=0", "--dir", drill, "--restore", backup)
+        .assertSucceeded();
 
     try (LocalCluster restored = LocalCluster.open(drill)) {
       assertThatItReadsAsBefore(new HttpNode(restored.nodes().get(0)), told);

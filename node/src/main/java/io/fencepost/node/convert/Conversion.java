@@ -38,7 +38,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>It writes a draft of the log, and beside each replica's folder a new one, with links to the
  *       snapshot's files. After a crash it begins again, since the old files are whole.
- *   <li>It shuts earlier versions out, and renames the draft. From then on only the new files count.
+ *   <li>It shuts earlier versions out, and renames the draft. From then on only the new files
+ *       count.
  *   <li>It puts each new folder in the old one's place, and at last gives the log its own name.
  *       After a crash it goes on with that.
  * </ol>
@@ -85,7 +86,8 @@ public final class Conversion {
    *     convert. What an earlier version wrote to the old files after that would be lost
    * @throws UncheckedIOException if the disk fails, or a group's only replica is lost or damaged
    */
-  public static void runIfDue(Path data, Charter charter, String self, Runnable shutOutEarlierVersions) {
+  public static void runIfDue(
+      Path data, Charter charter, String self, Runnable shutOutEarlierVersions) {
     try {
       new Conversion(data, charter, self, () -> {}).run(shutOutEarlierVersions);
     } catch (IOException e) {
