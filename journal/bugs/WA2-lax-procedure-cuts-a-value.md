@@ -1,4 +1,4 @@
-# WA2, XC1. MariaDB cuts a value, and leaves no warning (open)
+# WA2, XC1. MariaDB cuts a value, and leaves no warning
 
 **How it showed.** A dose of 500 was stored as 127 by a procedure that was made in a lax mode. `IGNORE` and `JSON_TABLE` do the same on a strict server.
 
@@ -6,14 +6,14 @@
 
 **Cause.** Warnings were read only if the session was lax. The server also keeps only 64 of them, forgets them at the next statement that uses a table, and drops those of a function or a trigger.
 
-**What is fixed.**
+**The first fix.**
 
 - Warnings are always read, as in WA9. The server now keeps 65,535, and a statement that gives as many is rejected.
 - A compound statement is sent within a handler, which turns such a warning into an error.
 - The list of altering warnings lacked a skipped hour, a replaced letter and a cut `GROUP_CONCAT` (YB7). The harmless ones are now listed instead.
 - A department's `read` had every warning 1292 ignored, so `'2,5'` was adopted as 2, and the key `2b` found the row 2. It is now ignored only if it quotes the key, and no row was found.
 
-**What is still open.** A cut in a function or a trigger, or in a procedure that goes on to another statement. These were tried on MariaDB 10.11, with each of the three:
+**What that left.** A cut in a function or a trigger, or in a procedure that goes on to another statement. These were tried on MariaDB 10.11, with each of the three:
 
 | attempt | result |
 | --- | --- |
@@ -22,9 +22,9 @@
 | All of `SHOW SESSION STATUS`, with and without a cut | No counter of warnings or errors differs |
 
 So none of these tells the session. The performance schema is off by default, and takes a restart. A stored program keeps the mode in which it was made, so a strict session does not help.
-That leaves refusing all such code unseen. It would stop every department whose routines came from an old dump, or skip duplicates with `INSERT IGNORE`, although their SQL does just what it does in their own sessions.
-Judging the readable code was weighed again with [YB6](YB6-procedure-skips-a-locked-row.md). The catalogue shows a routine's mode and its `IGNORE`, but not whether a value will fit, so it would refuse those same departments. A cut also takes no time, which is the trace that a skipped row leaves.
+
+**The second fix.** Code that could cut unseen is [refused, unless the operator vouches for it](../code-that-cuts-values.md).
 
 **Cost.** See WA9. A warning that is not known to be harmless parks its update. A compound statement runs with `sql_notes` off, since a handler cannot tell a note from a warning.
 
-**Test.** `SilentChangesTest`, and the case YB7. The cases WA2 and XC1 are expected to fail.
+**Test.** `SilentChangesTest`, `CuttingCodeTest`, and the cases WA2, XC1 and YB7. WA2 now accepts that updates are kept until the procedures are strict, and then demands that they are parked.

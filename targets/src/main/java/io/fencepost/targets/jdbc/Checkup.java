@@ -17,6 +17,7 @@ record Checkup(
     EventStatements events,
     OwnTables tables,
     KnownTies ties,
+    List<String> trusted,
     Function<SQLException, String> words) {
   List<Finding> run(Connection connection) throws SQLException {
     var server = connection.getMetaData();
@@ -121,7 +122,7 @@ record Checkup(
   }
 
   private List<Finding> checkReach(Connection connection) throws SQLException {
-    dialect.atomicity(events.writingBeside(strategy)).requireBeforeWriting(connection);
+    dialect.atomicity(events.writingBeside(strategy), trusted).requireBeforeWriting(connection);
     return dialect.inspector().checkMeaning(connection, events.writingBeside(strategy));
   }
 

@@ -60,8 +60,8 @@ interface Dialect {
 
   Inspector inspector();
 
-  /** Takes {@link WriteStrategy#writing}. */
-  Atomicity atomicity(List<String> statements);
+  /** Takes {@link WriteStrategy#writing}, and the names of the code that is vouched for. */
+  Atomicity atomicity(List<String> statements, List<String> trusted);
 
   /** Those of the tables and routines that the statement names, if they take positions. */
   default List<Enumeration> enumerationsNamedBy(Connection connection, String sql)

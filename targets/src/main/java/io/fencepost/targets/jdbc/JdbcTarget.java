@@ -149,7 +149,7 @@ public final class JdbcTarget implements StampedTarget {
             dialect,
             strategy,
             events,
-            dialect.atomicity(events.writingBeside(strategy)),
+            dialect.atomicity(events.writingBeside(strategy), options.getTrustedCodeList()),
             stamps,
             new BatchSizer(),
             new Suspects(),
@@ -353,6 +353,7 @@ public final class JdbcTarget implements StampedTarget {
                     deliveries.events(),
                     tables,
                     deliveries.ties(),
+                    options.getTrustedCodeList(),
                     calls::describe)
                 ::run)
         .exceptionally(

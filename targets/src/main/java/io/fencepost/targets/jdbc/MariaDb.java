@@ -191,8 +191,8 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   @Override
-  public Atomicity atomicity(List<String> statements) {
-    return new MariaDbAtomicity(statements);
+  public Atomicity atomicity(List<String> statements, List<String> trusted) {
+    return new MariaDbAtomicity(statements, trusted);
   }
 
   @Override
@@ -266,8 +266,7 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
             .session()
             .handover()
             .statementFor(Handover.Settings.DEPARTMENTS);
-    String watched =
-        MariaDbWarnings.watched(sent, NamedStatement.outline(this, sent), modes.contains("ORACLE"));
+    String watched = MariaDbWarnings.watched(sent, NamedStatement.outline(this, sent), modes);
     return new MariaDbLiterals(watched, NamedStatement.outline(this, watched));
   }
 

@@ -33,7 +33,6 @@ final class MariaDbAtomicity implements Atomicity {
   private static final Pattern DYNAMIC = Pattern.compile("(?i)\\bEXECUTE\\b");
 
   private static final List<String> SHOW_A_TABLE = List.of("SELECT", "REFERENCES");
-  private static final List<String> SHOW_ALL_PROGRAMS = List.of("SELECT", "TRIGGER", "SHOW VIEW");
 
   private static final String UNSEEN =
       "%s runs with another account's rights, and may write a table without transactions that this one cannot see, so updates could take effect more than once. Show it the names of all tables, with GRANT REFERENCES ON *.*, or use SQL SECURITY INVOKER.";
@@ -65,10 +64,12 @@ final class MariaDbAtomicity implements Atomicity {
   private volatile boolean versionsByTransaction;
   private volatile boolean maySkipRows;
   private final List<String> statements;
+  private final List<String> trusted;
   private final MariaDbIsolation isolation;
   private final CachedCheck bill = new CachedCheck();
 
-  MariaDbAtomicity(List<String> statements) {
+  MariaDbAtomicity(List<String> statements, List<String> trusted) {
+    this.trusted = trusted;
     this.statements = statements;
     isolation = new MariaDbIsolation(statements);
   }
@@ -154,6 +155,7 @@ final class MariaDbAtomicity implements Atomicity {
     return hasChanged || seesFragileTable;
   }
 
+  /** It fails for code that may cut a value, which leaves no update half done. */
   private Optional<String> search(Connection connection) throws SQLException {
     List<Entry> tables = MariaDbCatalogue.tablesWithoutTransactions(connection);
     versionsByTransaction = MariaDbCatalogue.hasVersioningByTransaction(connection);
@@ -181,6 +183,9 @@ final class MariaDbAtomicity implements Atomicity {
         return fault;
       }
     }
+    boolean mayNameAny = own.stream().anyMatch(MariaDbAtomicity::isOpaque);
+    MariaDbCuts.requireNoneUnseen(
+        connection, mayNameAny ? programs : writers.subList(own.size(), writers.size()), trusted);
     return Optional.empty();
   }
 
@@ -197,7 +202,7 @@ final class MariaDbAtomicity implements Atomicity {
       if (Collections.disjoint(rights, SHOW_A_TABLE)) {
         return Optional.of(UNSEEN.formatted(program.name()));
       }
-      isOpaque |= !rights.containsAll(SHOW_ALL_PROGRAMS);
+      isOpaque |= !MariaDbCatalogue.showsAllPrograms(connection);
     }
     if (!isOpaque || tables.isEmpty()) {
       return Optional.empty();

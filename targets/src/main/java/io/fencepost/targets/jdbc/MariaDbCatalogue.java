@@ -45,10 +45,19 @@ final class MariaDbCatalogue {
    * @param text a program's SQL, which is empty if the account may not read it
    * @param event what fires a trigger, and empty for all else
    * @param hasOthersRights whether it runs with the rights of another account
+   * @param title a program's own name
+   * @param modes the sql_mode in which a program runs. A view stores nothing, and counts as strict
    */
-  record Entry(String schema, String name, String text, String event, boolean hasOthersRights) {
+  record Entry(
+      String schema,
+      String name,
+      String text,
+      String event,
+      boolean hasOthersRights,
+      String title,
+      String modes) {
     Entry(String schema, String name, String text) {
-      this(schema, name, text, "", false);
+      this(schema, name, text, "", false, name, "");
     }
 
     boolean isTrigger() {
@@ -108,7 +117,7 @@ final class MariaDbCatalogue {
     return entries(
         connection,
         """
-        SELECT table_schema, table_name, engine, '', FALSE FROM information_schema.tables
+        SELECT table_schema, table_name, engine, '', FALSE, '', '' FROM information_schema.tables
         WHERE engine IN (SELECT engine FROM information_schema.engines WHERE transactions = 'NO')
           AND table_type <> 'SEQUENCE' AND table_schema""");
   }
@@ -117,7 +126,7 @@ final class MariaDbCatalogue {
   static boolean hasVersioningByTransaction(Connection connection) throws SQLException {
     String tables =
         """
-        SELECT table_schema, table_name, '', '', FALSE FROM information_schema.tables
+        SELECT table_schema, table_name, '', '', FALSE, '', '' FROM information_schema.tables
         WHERE table_type = 'SYSTEM VERSIONED' AND table_schema""";
     String start =
         """
@@ -136,14 +145,15 @@ final class MariaDbCatalogue {
         connection,
         """
         SELECT routine_schema, routine_name, routine_definition, '',
-          security_type = 'DEFINER' AND BINARY definer <> CURRENT_USER()
+          security_type = 'DEFINER' AND BINARY definer <> CURRENT_USER(), routine_name, sql_mode
         FROM information_schema.routines WHERE routine_schema""",
         """
-        SELECT event_object_schema, event_object_table, action_statement, event_manipulation, TRUE
+        SELECT event_object_schema, event_object_table, action_statement, event_manipulation,
+          BINARY definer <> CURRENT_USER(), trigger_name, sql_mode
         FROM information_schema.triggers WHERE event_object_schema""",
         """
         SELECT table_schema, table_name, view_definition, '',
-          security_type = 'DEFINER' AND BINARY definer <> CURRENT_USER()
+          security_type = 'DEFINER' AND BINARY definer <> CURRENT_USER(), table_name, 'STRICT_ALL_TABLES'
         FROM information_schema.views WHERE table_schema""");
   }
 
@@ -170,6 +180,10 @@ final class MariaDbCatalogue {
         WHERE BINARY REPLACE(grantee, '''', '') = CURRENT_USER() AND EXISTS (
           SELECT 1 FROM information_schema.tables WHERE table_schema = 'mysql' AND table_name = 'db')""";
     return Sql.query(connection, query, List.of(), row -> row.getString(1));
+  }
+
+  static boolean showsAllPrograms(Connection connection) throws SQLException {
+    return globalRights(connection).containsAll(List.of("SELECT", "TRIGGER", "SHOW VIEW"));
   }
 
   static List<Enumeration> enumerations(Connection connection, Entry statement)
@@ -228,7 +242,9 @@ final class MariaDbCatalogue {
                       row.getString(2),
                       Objects.toString(row.getString(3), ""),
                       row.getString(4),
-                      row.getBoolean(5))));
+                      row.getBoolean(5),
+                      row.getString(6),
+                      Objects.toString(row.getString(7), ""))));
     }
     return entries;
   }

@@ -39,6 +39,10 @@ final class MariaDbWarnings {
   private static final Pattern COMPOUND =
       Pattern.compile("(?i)\\s*(BEGIN|DECLARE|IF|CASE|LOOP|REPEAT|WHILE|FOR)\\b");
 
+  /** Even a strict mode only warns of what a query cuts, and a variable can then keep that. */
+  private static final Pattern KEEPS_A_RESULT =
+      Pattern.compile("(?i)@|\\bFOR\\b|(?<!\\bINSERT\\s)\\bINTO\\b");
+
   private static final String HANDLERS =
       """
       DECLARE EXIT HANDLER FOR %s RESIGNAL SQLSTATE '22000';
@@ -58,17 +62,19 @@ final class MariaDbWarnings {
   private MariaDbWarnings() {}
 
   /**
-   * Makes a compound statement fail at such a warning. Its own handlers still come first.
+   * Makes a compound statement fail at such a warning. Its own handlers still come first. One that
+   * can store no such value is left as it is, since only its conditions can warn.
    *
-   * @param isOracleMode whether the session has the other syntax for blocks
+   * @param modes has the session's sql_mode
    */
-  static String watched(String sql, String outline, boolean isOracleMode) {
-    if (!COMPOUND.matcher(outline).lookingAt()) {
+  static String watched(String sql, String outline, String modes) {
+    if (!COMPOUND.matcher(outline).lookingAt()
+        || MariaDbCuts.laxnessOf(sql, modes).isEmpty() && !KEEPS_A_RESULT.matcher(outline).find()) {
       return sql;
     }
     int end = CharMatcher.whitespace().or(CharMatcher.is(';')).trimTrailingFrom(outline).length();
     String opening =
-        isOracleMode
+        modes.contains("ORACLE")
             ? HANDLERS.formatted("") + " BEGIN "
             : "BEGIN NOT ATOMIC " + HANDLERS.formatted("DECLARE");
     return opening + WITHOUT_NOTES + sql.substring(0, end) + "; END";

@@ -165,7 +165,7 @@ record Postgres(String url, String code) implements Dialect {
   }
 
   @Override
-  public Atomicity atomicity(List<String> statements) {
+  public Atomicity atomicity(List<String> statements, List<String> trusted) {
     return new PostgresAtomicity();
   }
 

@@ -57,7 +57,7 @@ class IndirectWritesTest extends OnEachServer {
         List.of(
             connect(MAPPING),
             connect(statement("CALL outer_one()")),
-            connect(statement("CALL spliced()")),
+            connect("{trusted_code: [spliced], statements: {write: 'CALL spliced()'}}"),
             connect(statement("INSERT INTO t VALUES (9, 9)")));
 
     for (Target target : targets) {
@@ -344,7 +344,8 @@ class IndirectWritesTest extends OnEachServer {
   private Target connectAsPorter(String sql) {
     return connect(
         server.process().url().replaceFirst("\\?.*", ""),
-        "{user: porter, statements: {write: " + TextNode.valueOf(sql) + "}}");
+        "{user: porter, trusted_code: [charge, charged, ledger, 'unseen.rare'], statements: {write: %s}}"
+            .formatted(TextNode.valueOf(sql)));
   }
 
   private void createFragile() {

@@ -148,18 +148,6 @@ class SilentChangesTest {
       super(Server.MARIADB);
     }
 
-    @Test
-    void aProcedureFromALaxModeCutsNoValue() throws SQLException {
-      server.execute("CREATE TABLE t (dose tinyint)");
-      server.executeAsAdmin(
-          "SET sql_mode = ''",
-          "CREATE PROCEDURE p(dose int) SQL SECURITY INVOKER INSERT INTO t VALUES (dose)");
-      Target target = connect("{statements: {write: 'CALL p(:value.dose)'}}");
-
-      assertThat(verdicts(target, write("a", 1, 0, json("{'dose':500}"))))
-          .containsExactly(REJECTED);
-    }
-
     @ParameterizedTest
     @ValueSource(
         strings = {
@@ -382,7 +370,7 @@ class SilentChangesTest {
               .formatted(body.formatted("it")),
           "CREATE TRIGGER fire AFTER INSERT ON inbox FOR EACH ROW "
               + "BEGIN %s END".formatted(body.formatted("NEW.id")));
-      Target target = connect(options);
+      Target target = connect("{trusted_code: [p, f, fire], " + options.substring(1));
       Write[] writes = {write("1", 1, 0, "7"), write("2", 1, 0, "7"), write("3", 1, 0, "7")};
       try (Connection clerk = server.process().connectAsAdmin()) {
         clerk.setAutoCommit(false);
