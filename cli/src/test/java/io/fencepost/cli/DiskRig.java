@@ -15,7 +15,11 @@ final class DiskRig {
 
   static LocalCluster start(Path folder, RiggedCluster rig) {
     ClusterSpec.Builder spec =
-        ClusterSpec.builder().shards(1).databases("pharmacy").environment(rig::environment);
+        ClusterSpec.builder()
+            .shards(1)
+            .databases("pharmacy")
+            .environment(rig::environment)
+            .addNodeOptions(TestCluster.QUICK_START);
     TestCluster.outlastingStalls(spec);
     LocalCluster cluster = LocalCluster.start(folder, spec.build());
     rig.attach(cluster);

@@ -52,6 +52,14 @@ public final class TestCluster
   /** For what must happen in the end. No test asserts on speed. */
   public static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  /** A test's nodes hardly outlive their start, and these save a third of its processor time. */
+  static final List<String> QUICK_START =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:ReservedCodeCacheSize=240m",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-BytecodeVerificationRemote");
+
   private static final int NODE_HEAP_MEGABYTES = 512;
 
   private final Consumer<ClusterSpec.Builder> adjustment;
@@ -75,11 +83,7 @@ public final class TestCluster
 
   /** Lets six nodes start on two cores. */
   public static void forManyNodes(ClusterSpec.Builder spec) {
-    spec.addNodeOptions(
-        List.of(
-            "-XX:TieredStopAtLevel=1",
-            "-XX:ReservedCodeCacheSize=240m",
-            "-XX:ActiveProcessorCount=2"));
+    spec.addNodeOptions(QUICK_START).addNodeOptions(List.of("-XX:ActiveProcessorCount=2"));
   }
 
   /** For a test that plans no election: only a leader's death, and no stall, then voids a grant. */
@@ -253,7 +257,8 @@ public final class TestCluster
     ClusterSpec.Builder spec =
         ClusterSpec.builder()
             .databases("records", "pharmacy")
-            .nodeHeapMegabytes(NODE_HEAP_MEGABYTES);
+            .nodeHeapMegabytes(NODE_HEAP_MEGABYTES)
+            .addNodeOptions(QUICK_START);
     adjustment.accept(spec);
     folder = Files.createTempDirectory("fencepost-test-");
     NodeLogs.watch(folder);
