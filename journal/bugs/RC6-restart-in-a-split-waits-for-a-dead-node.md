@@ -10,4 +10,4 @@
 
 **Cost.** As for CO4.
 
-**Test.** `ChildTest.aNodeThatStoppedBeforeItFoundedTheChildNeedsNoWordFromADeadOne`, and the case RC6.
+**Test.** `MissedChildTest`, and the case RC6.

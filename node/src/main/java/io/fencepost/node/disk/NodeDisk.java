@@ -70,6 +70,7 @@ public final class NodeDisk implements AutoCloseable {
   private final Map<Integer, Found> found;
   private final Notes notes;
   private final LogNotes logNotes;
+  private final HeldGroups held;
   private final LogUpkeep files;
   private final Activity writing = new Activity();
   private final WriteTimes times;
@@ -90,6 +91,7 @@ public final class NodeDisk implements AutoCloseable {
     found = opened.found();
     syncedTicket = opened.syncedTicket();
     logNotes = opening.notes();
+    held = new HeldGroups(notes);
     latch = health.latch();
     times = health.condition().writes();
     files = new LogUpkeep(log, opening.settings().segmentBytes(), health::room, this::hasStopped);
@@ -168,6 +170,10 @@ public final class NodeDisk implements AutoCloseable {
     return notes;
   }
 
+  public HeldGroups held() {
+    return held;
+  }
+
   /** It is kept, in memory, when this returns. */
   public void note(int group, long history, Note note) {
     if (!closed) {
@@ -185,6 +191,7 @@ public final class NodeDisk implements AutoCloseable {
   /** A disk that is put back in place of this one would not know of the seal. */
   public void noteSeal(int group) {
     logNotes.vouchForNoOtherLog(group);
+    held.add(group);
   }
 
   /** Whether the group has had a replica here since the last boot, on whatever disk. */

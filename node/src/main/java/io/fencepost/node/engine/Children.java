@@ -39,7 +39,8 @@ record Children(Services node, Hosts hosts) {
     Path draft = node.snapshots().draft(group);
     Services.outcomeOf(child.saveSnapshot(draft));
     node.snapshots().keep(group, parent.history(), first.index(), draft);
-    ReplicaHost host = hosts.open(group, founding.stored(), founding.start(), child);
+    Start start = node.startOf(group, founding.stored(), founding.start());
+    ReplicaHost host = hosts.open(group, founding.stored(), start, child);
     if (parent.feed.ledTerm() != 0) {
       host.run(RaftReplica::stand);
     }
@@ -52,7 +53,8 @@ record Children(Services node, Hosts hosts) {
     ReplicaHost host = hosts.get(group);
     if (host == null) {
       ReplicaState empty = ReplicaState.empty(Histories.of(node.charter().get(), group));
-      host = hosts.open(group, StoredReplica.of(empty.withLoss(null)), Start.GUARDED, null);
+      StoredReplica stored = StoredReplica.of(empty.withLoss(null));
+      host = hosts.open(group, stored, node.startOf(group, stored, Start.GUARDED), null);
     }
     host.awaitSync();
     return host;

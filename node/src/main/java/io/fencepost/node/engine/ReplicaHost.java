@@ -73,6 +73,7 @@ final class ReplicaHost implements RaftHost {
   /** Until it stores more than that, a replica that began guarded has promised nothing. */
   private long waitsUpToTicket;
 
+  private boolean listedAsHeld;
   private long cachedBytes;
   private volatile ReplicaState state;
   private volatile ReplicaStatus status;
@@ -296,6 +297,11 @@ final class ReplicaHost implements RaftHost {
 
   /** Says whether all that it has stored is now synced. */
   boolean synced(long ticket) {
+    // Every promise waits for a sync.
+    if (!listedAsHeld && storedTicket > waitsUpToTicket) {
+      listedAsHeld = true;
+      node.disk().held().add(group);
+    }
     now(raft -> raft.synced(ticket));
     return storedTicket <= ticket;
   }

@@ -1,5 +1,7 @@
 package io.fencepost.node.engine;
 
+import io.fencepost.raft.StoredReplica;
+import io.fencepost.raft.Start;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.disk.NodeDisk;
 import io.fencepost.node.disk.Snapshots;
@@ -48,6 +50,13 @@ record Services(
   boolean admits(int group, long history) {
     Charter latest = charter.get();
     return !seals.hold(latest, group) && Histories.admits(latest, group, history);
+  }
+
+  /** Rule never_held_needs_no_guard. It excuses no replica that has a loss. */
+  Start startOf(int group, StoredReplica stored, Start otherwise) {
+    return stored.state().loss() == null && disk.held().hasNeverHeld(group)
+        ? Start.TRUSTED
+        : otherwise;
   }
 
   /** Where the charter wants that group. It has only the id if the charter does not know it. */

@@ -116,6 +116,10 @@ final class LocalEngines implements AutoCloseable {
     return requireNonNull(words.get(node));
   }
 
+  Engine engineOn(String node) {
+    return requireNonNull(running.get(node)).engine();
+  }
+
   Health healthOf(String node) {
     return requireNonNull(running.get(node)).health();
   }
