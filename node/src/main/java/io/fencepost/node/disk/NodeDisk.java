@@ -1,5 +1,6 @@
 package io.fencepost.node.disk;
 
+import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -72,6 +73,7 @@ public final class NodeDisk implements AutoCloseable {
   private final LogNotes logNotes;
   private final HeldGroups held;
   private final LogUpkeep files;
+  private final Stragglers stragglers;
   private final Activity writing = new Activity();
   private final WriteTimes times;
   private final Watchdog.Watch watch;
@@ -81,6 +83,7 @@ public final class NodeDisk implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(daemons("log-upkeep"));
   private volatile LongConsumer onSynced = ticket -> {};
   private volatile IntConsumer onSnapshotWanted = group -> {};
+  private volatile BiConsumer<Integer, DamagedDataException> onDamage = (group, damage) -> {};
   private volatile long syncedTicket;
   private volatile boolean closed;
 
@@ -95,6 +98,8 @@ public final class NodeDisk implements AutoCloseable {
     latch = health.latch();
     times = health.condition().writes();
     files = new LogUpkeep(log, opening.settings().segmentBytes(), health::room, this::hasStopped);
+    stragglers =
+        new Stragglers(log, this::wake, (group, found) -> onDamage.accept(group, damageOf(found)));
     watch = health.watchdog().watch("a write to the log", writing);
   }
 
@@ -221,6 +226,11 @@ public final class NodeDisk implements AutoCloseable {
     onSnapshotWanted = listener;
   }
 
+  /** For damage that the log comes upon by itself. */
+  public void whenDamaged(BiConsumer<Integer, DamagedDataException> listener) {
+    onDamage = listener;
+  }
+
   /** It fails with a {@link DamagedDataException} for an entry that is not what was written. */
   public CompletableFuture<List<Entry>> read(int group, long fromIndex, int maxBytes) {
     return CompletableFuture.supplyAsync(
@@ -228,7 +238,7 @@ public final class NodeDisk implements AutoCloseable {
           try {
             return log.read(group, fromIndex, maxBytes);
           } catch (DamagedLogException e) {
-            throw new DamagedDataException("an entry in the node's log fails its check", e);
+            throw damageOf(e);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -297,12 +307,18 @@ public final class NodeDisk implements AutoCloseable {
   private void keepUp() {
     try {
       if (!hasStopped()) {
-        files.keepWithinBudget().forEach(onSnapshotWanted::accept);
+        Set<Integer> holding = files.keepWithinBudget();
+        holding.forEach(onSnapshotWanted::accept);
+        stragglers.review(holding);
         files.prepareNextFile();
       }
     } catch (IOException | RuntimeException | Error e) {
       fail(e);
     }
+  }
+
+  private static DamagedDataException damageOf(DamagedLogException found) {
+    return new DamagedDataException("an entry in the node's log fails its check", found);
   }
 
   private boolean hasStopped() {

@@ -210,21 +210,20 @@ class NodeDiskTest {
   }
 
   @Test
-  void onASmallDiskTheGroupThatHoldsTheOldestFileIsAskedForASnapshotAndTheLogShrinks() {
+  void theGroupThatHoldsTheOldestFileIsAskedForASnapshotAndTheLogShrinksEvenWithoutOne() {
     local.freeBytes = 4L * LocalDisk.SETTINGS.segmentBytes();
     NodeDisk disk = local.start();
     Set<Integer> asked = ConcurrentHashMap.newKeySet();
     local.storeEntries(0, 2, 2);
     local.storeEntries(1, 2, 2);
-    writeAndCut(disk, 1, 2_000, new AtomicLong(1), new AtomicLong());
     disk.whenSnapshotWanted(asked::add);
-    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> asked.equals(Set.of(0)));
-    assertThat(Snapshots.bytesIn(local.log)).isGreaterThan(2 * local.freeBytes);
+    writeAndCut(disk, 1, 2_000, new AtomicLong(1), new AtomicLong());
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> asked.contains(0));
 
-    local.store(0, state(2, 2));
     Awaitility.await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> Snapshots.bytesIn(local.log) < local.freeBytes);
+    assertThat(local.start().read(0, 2, 1).join()).containsExactly(LocalDisk.entry(0, 2));
   }
 
   @Test

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>The table says whose record each is, so that a damaged one harms only its own shard. A state's
- * term and index are 0.
+ * term and index are 0. An entry that was carried forward from an older segment has the complement
+ * of its shard.
  *
  * @param number one more than the previous batch's, over all segments
  * @param end of the log, with this batch
@@ -32,12 +33,19 @@ record Batch(long number, LogEnd end, int offset, ByteBuffer bytes, List<Batch.R
   private static final int HEAD_BYTES = 44;
   private static final int ROW_BYTES = 28;
 
-  record Item(int shard, LogRecord record) {}
+  /**
+   * @param carried whether it is a copy of an entry that the log holds, and so replaces no other
+   */
+  record Item(int shard, LogRecord record, boolean carried) {
+    Item(int shard, LogRecord record) {
+      this(shard, record, false);
+    }
+  }
 
   /**
    * @param start within the batch
    */
-  record Row(int shard, Position position, int start, int length, int checksum) {
+  record Row(int shard, boolean carried, Position position, int start, int length, int checksum) {
     boolean isEntry() {
       return position.index() > 0;
     }
@@ -64,9 +72,9 @@ record Batch(long number, LogEnd end, int offset, ByteBuffer bytes, List<Batch.R
       int start = records.position();
       int size = bodies.get(i).size();
       bodies.get(i).copyTo(records);
-      Row row = new Row(item.shard, position, start, size, checksum(bytes.slice(start, size)));
+      Row row = new Row(item.shard, item.carried, position, start, size, checksum(bytes.slice(start, size)));
       rows.add(row);
-      bytes.putInt(row.shard).putLong(position.term()).putLong(position.index());
+      bytes.putInt(row.carried ? ~row.shard : row.shard).putLong(position.term()).putLong(position.index());
       bytes.putInt(size).putInt(row.checksum);
     }
     bytes.putInt(checksum(bytes.slice(0, tableEnd)));
@@ -100,7 +108,7 @@ record Batch(long number, LogEnd end, int offset, ByteBuffer bytes, List<Batch.R
     for (int i = 0; i < count; i++) {
       int shard = in.getInt();
       Position position = new Position(in.getLong(), in.getLong());
-      Row row = new Row(shard, position, start, in.getInt(), in.getInt());
+      Row row = new Row(shard < 0 ? ~shard : shard, shard < 0, position, start, in.getInt(), in.getInt());
       rows.add(row);
       start += row.length;
     }

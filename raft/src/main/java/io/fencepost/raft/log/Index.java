@@ -26,7 +26,7 @@ final class Index {
       ByteBuffer body =
           justWritten ? batch.bytes().slice(row.start(), row.length()) : batch.body(row);
       if (row.isEntry()) {
-        shard.add(
+        ShardIndex.Place place =
             new ShardIndex.Place(
                 row.position(),
                 body == null ? null : RecordCodec.decodeMembers(body),
@@ -34,7 +34,12 @@ final class Index {
                 batch.offset() + row.start(),
                 row.length(),
                 row.checksum(),
-                body == null));
+                body == null);
+        if (row.carried()) {
+          shard.addCarried(place);
+        } else {
+          shard.add(place);
+        }
       } else if (body == null) {
         shard.missedState();
       } else {
@@ -49,6 +54,7 @@ final class Index {
   }
 
   NodeLog.Recovered recover(LogEnd end) {
+    shards.values().forEach(ShardIndex::joinCarried);
     Set<Integer> damaged =
         ImmutableSortedSet.copyOf(Maps.filterValues(shards, ShardIndex::isDamaged).keySet());
     Map<Integer, StoredReplica> replicas = new TreeMap<>();
@@ -72,6 +78,20 @@ final class Index {
   List<ShardIndex.Place> find(int shard, long fromIndex, int maxBytes) {
     ShardIndex found = shards.get(shard);
     return found == null ? List.of() : found.find(fromIndex, maxBytes);
+  }
+
+  /** The shard's first entries in that segment: as many as fit, but at least one if it has any. */
+  List<ShardIndex.Place> findIn(Segment segment, int shard, int maxBytes) {
+    ShardIndex found = shards.get(shard);
+    return found == null ? List.of() : found.findIn(segment, maxBytes);
+  }
+
+  boolean holds(int shard, ShardIndex.Place place) {
+    return find(shard, place.position().index(), 0).contains(place);
+  }
+
+  long entryBytes() {
+    return shards.values().stream().mapToLong(ShardIndex::bytes).sum();
   }
 
   Set<Integer> shardsNeeding(Segment segment) {

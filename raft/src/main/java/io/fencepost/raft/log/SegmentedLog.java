@@ -1,5 +1,7 @@
 package io.fencepost.raft.log;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import io.fencepost.raft.Entry;
 import io.fencepost.raft.LogRecord;
 import io.fencepost.raft.ReplicaState;
@@ -25,6 +27,9 @@ public final class SegmentedLog implements NodeLog {
     void inspect(Recovered recovered, long run) throws IOException;
   }
 
+  /** An entry that has been read from there, to be written again. */
+  private record Carried(int shard, ShardIndex.Place from, Entry entry) {}
+
   private final Folder folder;
   private final int segmentBytes;
   private final long run;
@@ -40,6 +45,9 @@ public final class SegmentedLog implements NodeLog {
 
   private long queuedTicket;
   private final AtomicLong writtenBytes = new AtomicLong();
+
+  /** The writer empties it. */
+  private volatile List<Carried> carrying = List.of();
 
   // The writer's own.
   private long syncedTicket;
@@ -116,20 +124,66 @@ public final class SegmentedLog implements NodeLog {
       queue.clear();
       ticket = queuedTicket;
     }
-    if (items.isEmpty()) {
+    List<Carried> carried = carrying;
+    if (items.isEmpty() && carried.isEmpty()) {
       return syncedTicket;
     }
     failed = true;
     if (segments.getLast().end() >= segmentBytes) {
       beginSegment();
     }
-    write(segments.getLast(), items, ticket);
+    write(segments.getLast(), carried.isEmpty() ? items : before(items, carried), ticket);
     syncedTicket = ticket;
-    if (items.stream().anyMatch(item -> item.record() instanceof ReplicaState)) {
+    if (!carried.isEmpty() || items.stream().anyMatch(it -> it.record() instanceof ReplicaState)) {
       freeSegments();
+    }
+    if (!carried.isEmpty()) {
+      carrying = List.of();
     }
     failed = false;
     return ticket;
+  }
+
+  /** The copies come first, and only of entries that nothing has replaced since they were read. */
+  private List<Batch.Item> before(List<Batch.Item> items, List<Carried> carried) {
+    synchronized (index) {
+      Stream<Batch.Item> copies =
+          carried.stream()
+              .filter(it -> index.holds(it.shard, it.from))
+              .map(it -> new Batch.Item(it.shard, it.entry, true));
+      return Stream.concat(copies, items.stream()).toList();
+    }
+  }
+
+  /**
+   * Has the next flush copy some of the shard's entries from the oldest file to the newest, unless
+   * it has yet to copy others. That frees the file without a snapshot. One thread that is not the
+   * writer may call it.
+   *
+   * @return false if the shard has none there
+   * @throws DamagedLogException if one of them is damaged
+   */
+  public boolean carryForward(int shard, int maxBytes) throws IOException {
+    if (!carrying.isEmpty()) {
+      return true;
+    }
+    List<ShardIndex.Place> places;
+    synchronized (index) {
+      places = segments.size() > 1 ? index.findIn(segments.getFirst(), shard, maxBytes) : List.of();
+    }
+    List<Entry> entries = read(places);
+    carrying =
+        IntStream.range(0, entries.size())
+            .mapToObj(at -> new Carried(shard, places.get(at), entries.get(at)))
+            .toList();
+    return !places.isEmpty();
+  }
+
+  /** Of the entries that no snapshot has voided. */
+  public long entryBytes() {
+    synchronized (index) {
+      return index.entryBytes();
+    }
   }
 
   /**
@@ -166,6 +220,12 @@ public final class SegmentedLog implements NodeLog {
     synchronized (index) {
       places = index.find(shard, fromIndex, maxBytes);
     }
+    List<Entry> entries = read(places);
+    // The first may have been carried to another file, while this one was freed.
+    return entries.isEmpty() && !places.isEmpty() ? read(shard, fromIndex, maxBytes) : entries;
+  }
+
+  private List<Entry> read(List<ShardIndex.Place> places) throws IOException {
     List<Entry> entries = new ArrayList<>(places.size());
     for (ShardIndex.Place place : places) {
       try {

@@ -1,5 +1,9 @@
 package io.fencepost.raft.log;
 
+import com.google.common.collect.Iterables;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import io.fencepost.raft.Configuration;
@@ -21,10 +25,20 @@ final class ShardIndex {
       int offset,
       int length,
       int checksum,
-      boolean damaged) {}
+      boolean damaged) {
+    long bytes() {
+      return Entry.OVERHEAD_BYTES + length;
+    }
+  }
 
   /** With no gaps, and ending at {@link #lastIndex} unless there are none. */
   private final List<Place> places = new ArrayList<>();
+
+  /** By the sequence of each segment that has any of those. */
+  private final NavigableMap<Long, Long> bytesBySegment = new TreeMap<>();
+
+  /** While the log is read: entries that were carried forward from segments that are gone. */
+  private final NavigableMap<Long, Place> carried = new TreeMap<>();
 
   private @Nullable ReplicaState state;
   private boolean stateIsLatest;
@@ -33,7 +47,32 @@ final class ShardIndex {
   void add(Place place) {
     dropAfter(place.position.index() - 1);
     places.add(place);
+    count(place, 1);
     lastIndex = place.position.index();
+  }
+
+  /** A copy that is damaged counts for nothing, since the original may still be there. */
+  void addCarried(Place copy) {
+    long at = places.size() - 1 - (lastIndex - copy.position.index());
+    if (copy.damaged) {
+      return;
+    } else if (at >= 0 && at < places.size()) {
+      count(places.set((int) at, copy), -1);
+      count(copy, 1);
+    } else {
+      carried.put(copy.position.index(), copy);
+    }
+  }
+
+  /** Once all of the log has been read. */
+  void joinCarried() {
+    ArrayDeque<Place> before = new ArrayDeque<>();
+    for (Place next; (next = carried.get(lastIndex - places.size() - before.size())) != null; ) {
+      before.addFirst(next);
+      count(next, 1);
+    }
+    places.addAll(0, before);
+    carried.clear();
   }
 
   void add(ReplicaState next) {
@@ -43,8 +82,9 @@ final class ShardIndex {
     dropAfter(lastIndex);
     if (!places.isEmpty()) {
       long voided = next.base().index() + 1 - places.get(0).position.index();
-      places.subList(0, (int) Math.max(0, Math.min(voided, places.size()))).clear();
+      drop(0, (int) Math.max(0, Math.min(voided, places.size())));
     }
+    carried.headMap(next.base().index(), true).clear();
   }
 
   void missedState() {
@@ -54,7 +94,8 @@ final class ShardIndex {
   /** Unknown records came next, which may have replaced anything. */
   void missedAnything() {
     missedState();
-    places.clear();
+    drop(0, places.size());
+    carried.clear();
   }
 
   boolean isDamaged() {
@@ -97,17 +138,30 @@ final class ShardIndex {
   }
 
   boolean needs(Segment segment) {
-    return !places.isEmpty() && places.get(0).segment.sequence <= segment.sequence;
+    return bytesBySegment.floorKey(segment.sequence) != null;
+  }
+
+  long bytes() {
+    return bytesBySegment.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  List<Place> findIn(Segment segment, int maxBytes) {
+    return takeWithin(maxBytes, Iterables.filter(places, place -> place.segment == segment));
   }
 
   List<Place> find(long fromIndex, int maxBytes) {
     long start = places.size() - 1 - (lastIndex - fromIndex);
+    return start < 0 || start >= places.size()
+        ? List.of()
+        : takeWithin(maxBytes, places.subList((int) start, places.size()));
+  }
+
+  private static List<Place> takeWithin(int maxBytes, Iterable<Place> candidates) {
     List<Place> found = new ArrayList<>();
     long bytes = 0;
-    for (long i = start; i >= 0 && i < places.size(); i++) {
-      Place place = places.get((int) i);
-      bytes += Entry.OVERHEAD_BYTES + place.length;
-      if (i > start && bytes > maxBytes) {
+    for (Place place : candidates) {
+      bytes += place.bytes();
+      if (!found.isEmpty() && bytes > maxBytes) {
         break;
       }
       found.add(place);
@@ -123,10 +177,24 @@ final class ShardIndex {
   /** Those before a gap are of no use either. */
   private void dropAfter(long index) {
     while (!places.isEmpty() && places.get(places.size() - 1).position.index() > index) {
-      places.remove(places.size() - 1);
+      drop(places.size() - 1, places.size());
     }
     if (!places.isEmpty() && places.get(places.size() - 1).position.index() != index) {
-      places.clear();
+      drop(0, places.size());
     }
+    if (!carried.isEmpty()) {
+      carried.tailMap(index, false).clear();
+    }
+  }
+
+  private void drop(int from, int until) {
+    List<Place> dropped = places.subList(from, until);
+    dropped.forEach(place -> count(place, -1));
+    dropped.clear();
+  }
+
+  private void count(Place place, int sign) {
+    bytesBySegment.merge(
+        place.segment.sequence, sign * place.bytes(), (had, more) -> had + more == 0 ? null : had + more);
   }
 }

@@ -59,6 +59,7 @@ class NodeLogTest {
           SegmentedLog log = open();
           synced = assertKept(log, synced, seed);
           while (true) {
+            maybeCarry(log);
             appendSome(log);
             assertThat(log.flush()).isEqualTo(given.size());
             synced = given.size();
@@ -86,6 +87,7 @@ class NodeLogTest {
       beginAnew(seed);
       SegmentedLog log = open();
       for (long batches = chance.between(1, 25); batches > 0; batches--) {
+        maybeCarry(log);
         appendSome(log);
         log.flush();
       }
@@ -166,6 +168,27 @@ class NodeLogTest {
   }
 
   @Test
+  void entriesThatAreCarriedForwardHoldNoFileBack() throws IOException {
+    SegmentedLog log = openWithTwoShards();
+    for (int index = 2; index <= 100; index++) {
+      log.append(0, entry(index, "x".repeat(200)));
+      log.append(1, entry(index, "stuck"));
+      log.flush();
+    }
+    log.append(0, stateAt(new Position(1, 100), 100));
+    log.flush();
+    long heldBytes = log.bytes();
+
+    for (int step = 0; step < 20 && log.carryForward(1, 10_000); step++) {
+      log.flush();
+    }
+
+    assertThat(log.bytes()).isLessThan(heldBytes / 2);
+    assertThat(contents(open(), 1).entries())
+        .isEqualTo(IntStream.rangeClosed(2, 100).mapToObj(it -> entry(it, "stuck")).toList());
+  }
+
+  @Test
   void aCopyFromAnotherRunDoesNotReachTheEndOfThisOne() throws IOException {
     SegmentedLog log = openWithTwoShards();
     SimulatedDisk older = disk.copy();
@@ -206,6 +229,12 @@ class NodeLogTest {
     }
     assertThat(found).as("seed %d", seed).isEqualTo(fold(given));
     return kept;
+  }
+
+  private void maybeCarry(SegmentedLog log) throws IOException {
+    if (chance.chance(0.3)) {
+      log.carryForward(chance.oneOf(0, 1, 2), chance.oneOf(0, 200, 10_000));
+    }
   }
 
   private void appendSome(NodeLog log) {
