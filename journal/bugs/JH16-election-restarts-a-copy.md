@@ -1,4 +1,4 @@
-# JH16. An election makes a copy begin again
+# JH16. An election made a copy begin again
 
 **How it showed.** A node with an empty disk was copying a snapshot when its leader was restarted. It threw away what it had, began again, and then finished. A copy that takes longer than the time between elections would never end.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Each node's snapshot has files of its own, under the same names. So a copy can go on only from the same leader's same snapshot ([N391](N391-long-pause-restarts-a-copy.md)).
 
-**Why it is open.** No fix was built. Going on from another leader takes a copy by ranges of keys in place of files, which is a new protocol.
+**Fix.** A snapshot is committed whoever leads. So a copy of more than 4 MiB stays with its lender when another leader offers its own, and a deposed leader keeps the snapshot that it is lending. Going on from another node would take a copy by ranges of keys, which is a new protocol.
 
-**Test.** The case JH16, which is expected to fail.
+**Cost.** The copy waits 10 s for a lender that has died. With three replicas the shard has no majority meanwhile, so that double fault lasts 10 s longer if the lender never returns. If the new leader's log no longer reaches back to the old snapshot, a second copy follows.
+
+**Test.** `HeldCopyTest`, and the case JH16.

@@ -1,5 +1,6 @@
 package io.fencepost.node.engine;
 
+import java.time.Duration;
 import com.google.common.base.Throwables;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.transport.CopyException;
@@ -23,13 +24,20 @@ final class SnapshotFetcher {
   /** So that the placement group, and a shard that holds next to nothing, can always catch up. */
   private static final int HARMLESS_BYTES = 4 << 20;
 
+  /** Long enough for a lender's process to start again. */
+  private static final Duration WAIT_FOR_LENDER = Duration.ofSeconds(10);
+
+  private record Source(NodeId lender, Snapshot snapshot) {}
+
   private final ReplicaHost host;
 
   /** It outlasts a copy that fails, so that the next one need not begin anew. */
   private @Nullable Path draft;
 
   private @Nullable CompletableFuture<Void> copy;
+  private @Nullable Source source;
   private boolean fetching;
+  private volatile long progressNanos;
   private volatile long copiedBytes;
   private volatile long refusedBytes;
 
@@ -53,6 +61,7 @@ final class SnapshotFetcher {
   /** For the thread that copies, before each part. */
   boolean hasRoomFor(long lackingBytes, long copiedSoFarBytes) {
     copiedBytes = copiedSoFarBytes;
+    progressNanos = System.nanoTime();
     // A copy that is refused is deleted, so the next one needs room for all of it.
     refusedBytes = fits(lackingBytes) ? 0 : lackingBytes + copiedBytes;
     return refusedBytes == 0 && !host.isStopped();
@@ -61,6 +70,8 @@ final class SnapshotFetcher {
   void fetch(NodeId from, Snapshot snapshot) {
     fetching = true;
     Path kept = draft;
+    Source next = sourceFor(new Source(from, snapshot));
+    source = next;
     if (host.feed.listener() == null) {
       host.run(raft -> end(null));
       return;
@@ -69,7 +80,7 @@ final class SnapshotFetcher {
         "Could not begin to copy a snapshot",
         () -> {
           Path folder = kept != null ? kept : host.node.snapshots().draft(host.group);
-          host.run(raft -> copy(from, snapshot, folder));
+          host.run(raft -> copy(next.lender, next.snapshot, folder));
         });
   }
 
@@ -86,6 +97,21 @@ final class SnapshotFetcher {
       host.files.inTurn(
           "Could not delete a draft", () -> host.node.snapshots().abandon(unfinished));
     }
+  }
+
+  /**
+   * A snapshot is committed whoever leads, and no other node has the same files. So a copy that has
+   * come some way stays with its lender, unless that one has lent nothing for long.
+   */
+  private Source sourceFor(Source offered) {
+    Source begun = source;
+    return begun != null
+            && draft != null
+            && !begun.lender.equals(offered.lender)
+            && copiedBytes > HARMLESS_BYTES
+            && System.nanoTime() - progressNanos < WAIT_FOR_LENDER.toNanos()
+        ? begun
+        : offered;
   }
 
   private boolean fits(long bytes) {

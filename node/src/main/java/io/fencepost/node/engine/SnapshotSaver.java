@@ -1,5 +1,6 @@
 package io.fencepost.node.engine;
 
+import io.fencepost.raft.Role;
 import com.google.common.base.Throwables;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.loop.Duty;
@@ -46,6 +47,7 @@ final class SnapshotSaver {
   private volatile boolean underWay;
   private volatile boolean cutForRoom;
   private volatile long lentIndex;
+  private volatile long lentNanos;
   private boolean holdsBack;
   private long progress;
   private long progressNanos;
@@ -73,6 +75,7 @@ final class SnapshotSaver {
 
   /** For each part of a snapshot that is sent. Any thread may call it. */
   void lent(long index) {
+    lentNanos = System.nanoTime();
     lentIndex = index;
     lentParts.increment();
   }
@@ -163,6 +166,13 @@ final class SnapshotSaver {
   /** Whether a follower needs the present snapshot, or entries that it covers. */
   private boolean isLogNeeded(LogListener listener) {
     long index = host.snapshotIndex();
+    if (host.replica.role() != Role.LEADER) {
+      // A copy that began while it led goes on.
+      return index != 0
+          && index == lentIndex
+          && System.nanoTime() - lentNanos < RESTART.toNanos()
+          && listener.hasRoomForLog();
+    }
     long silenceNanos = toleratedSilence(index).toNanos();
     LongSummaryStatistics behind =
         host.replica.followers().entrySet().stream()

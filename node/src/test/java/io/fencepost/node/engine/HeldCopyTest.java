@@ -1,5 +1,6 @@
 package io.fencepost.node.engine;
 
+import io.fencepost.raft.Role;
 import static io.fencepost.node.engine.LocalEngines.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,10 +80,42 @@ class HeldCopyTest {
     assertThatTheLeaderKeepsItsSnapshot();
   }
 
+  @Test
+  void aLeaderThatIsDeposedKeepsTheSnapshotThatItLends() throws IOException {
+    beginACopy();
+    ReplicaHost host = nodes.hostOn(leader);
+    host.run(raft -> host.leadership.leave());
+    eventually().until(() -> host.status().role() != Role.LEADER);
+
+    assertThatTheLeaderKeepsItsSnapshot();
+  }
+
+  @Test
+  void aLargeCopyStaysWithItsLenderWhenAnotherLeads() throws IOException {
+    beginACopy("x".repeat(6 << 20));
+    long index = nodes.hostOn(leader).snapshotIndex();
+    String other =
+        nodes.followers().stream().filter(it -> !it.equals(copier)).findAny().orElseThrow();
+    eventually().until(() -> nodes.on(other).replayed.contains("two"));
+    nodes.snapshot(other);
+    nodes.stop(leader);
+    eventually().until(() -> new NodeId(other).equals(nodes.hostOn(copier).status().leader()));
+    firstCopy.cancel(false);
+    laterCopies.complete(null);
+    nodes.start(leader);
+
+    eventually().until(() -> copied.replayed.contains("two"));
+    assertThat(nodes.hostOn(copier).snapshotIndex()).isEqualTo(index);
+  }
+
   private void beginACopy() throws IOException {
+    beginACopy("one");
+  }
+
+  private void beginACopy(String firstWord) throws IOException {
     nodes = new LocalEngines(root, "a", "b", "c");
-    nodes.commit("one");
-    List.of("a", "b", "c").forEach(node -> nodes.awaitWords(node, "one"));
+    nodes.commit(firstWord);
+    List.of("a", "b", "c").forEach(node -> nodes.awaitWords(node, firstWord));
     leader = nodes.leader();
     copier = nodes.followers().get(0);
     nodes.snapshot(leader);
