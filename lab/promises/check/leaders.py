@@ -63,6 +63,10 @@ class Leaders(Drill):
         spread = lambda: {shard["leader"] for shard in self.shards().values()} == set(self.rig.nodes)
         self.verdict(wait_for(spread, RECOVER), "a node that is well again leads nothing", *promises, detail=self.trouble())
 
+    def all_are_back(self) -> None:
+        """A node takes its shards back a few at a time, which must not fall into the next fault's calm."""
+        need("the leaders are back where they belong", lambda: (shards := self.shards()) and all(each["leader"] == each["replicas"][0] for each in shards.values()))
+
     def useless(self, victim: Node, name: str, handicap: Callable[[Node], ContextManager]) -> None:
         others = [node for node in self.everyone() if node is not victim]
 
@@ -99,9 +103,10 @@ class Leaders(Drill):
         """One leader's syncs are slow, another is starved of processor time, and a third loses its large packets. Then all syncs are slow, and a leader dies."""
         handicaps = {"slow syncs": slow_syncs, "a starved processor": starved, "large packets are lost": self.large_packets}
         self.all_lead("P119")
+        self.all_are_back()
         for victim, name in zip(self.everyone(), self.random.sample(sorted(handicaps), 3)):
             self.useless(victim, name, handicaps[name])
-        need("the leaders are back where they belong", lambda: (shards := self.shards()) and all(each["leader"] == each["replicas"][0] for each in shards.values()))
+            self.all_are_back()
         self.all_are_slow()
 
     def cut_from_clients(self, victim: Node) -> None:

@@ -28,8 +28,7 @@ final class Leadership {
   private final HandBack handBack = new HandBack();
   private final HandOver handOver = new HandOver();
   private List<NodeId> replicas = List.of();
-  private Lineup lineup = new Lineup(List.of(), List.of());
-  private boolean isFirst;
+  private Lineup lineup = new Lineup(List.of(), List.of(), false);
   private boolean isSpare;
   private long gaveWayNanos = System.nanoTime() - LOOK_NANOS;
 
@@ -54,7 +53,6 @@ final class Leadership {
   /** Call it when a node's fitness, or whether it is alive, may have changed. */
   void review() {
     lineup = Lineup.of(replicas, self, host.node.transport()::fitnessOf, host::isAlive);
-    isFirst = lineup.succession().indexOf(self) == 0;
     isSpare = lineup.fitterAreMajority(any -> true);
     if (host.node.transport().fitnessOf(self) == Fitness.FIT) {
       handOver.forgive();
@@ -82,7 +80,10 @@ final class Leadership {
     if (handOver.end()) {
       host.node.transfers().end(host.group);
     }
-    if (!isFirst || leaving || host.replica.role() != Role.FOLLOWER || !couldTakeOver()) {
+    if (!lineup.asksForLead()
+        || leaving
+        || host.replica.role() != Role.FOLLOWER
+        || !couldTakeOver()) {
       handBack.interrupt();
       return Long.MAX_VALUE;
     }

@@ -14,8 +14,10 @@ import java.util.function.Predicate;
  *
  * @param succession the fittest first, and among equals as in the charter
  * @param fitter those of them that are alive, and fitter than this replica
+ * @param asksForLead whether this replica is the charter's first, and no other is fitter. One that
+ *     only stands in for the first asks nobody, or each fault would move a shard twice.
  */
-record Lineup(List<NodeId> succession, List<NodeId> fitter) {
+record Lineup(List<NodeId> succession, List<NodeId> fitter, boolean asksForLead) {
   static Lineup of(
       List<NodeId> replicas,
       NodeId self,
@@ -26,7 +28,8 @@ record Lineup(List<NodeId> succession, List<NodeId> fitter) {
     List<NodeId> succession = replicas.stream().sorted(byFitness).toList();
     return new Lineup(
         succession,
-        succession.stream().filter(it -> byFitness.compare(it, self) < 0).filter(isAlive).toList());
+        succession.stream().filter(it -> byFitness.compare(it, self) < 0).filter(isAlive).toList(),
+        replicas.indexOf(self) == 0 && succession.indexOf(self) == 0);
   }
 
   /** Whether so many are fitter, and pass that test, that they can elect one of themselves. */

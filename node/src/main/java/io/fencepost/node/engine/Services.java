@@ -1,7 +1,5 @@
 package io.fencepost.node.engine;
 
-import io.fencepost.raft.StoredReplica;
-import io.fencepost.raft.Start;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.disk.NodeDisk;
 import io.fencepost.node.disk.Snapshots;
@@ -14,6 +12,8 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ShardLayout;
 import io.fencepost.raft.NodeId;
 import io.fencepost.raft.RaftSettings;
+import io.fencepost.raft.Start;
+import io.fencepost.raft.StoredReplica;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.fencepost.node.engine;
 
-import java.time.Duration;
 import com.google.common.base.Throwables;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.transport.CopyException;
@@ -9,6 +8,7 @@ import io.fencepost.raft.Snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;

@@ -1,11 +1,11 @@
 package io.fencepost.node.engine;
 
-import io.fencepost.raft.Role;
 import com.google.common.base.Throwables;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.loop.Duty;
 import io.fencepost.node.loop.Stage;
 import io.fencepost.raft.RaftReplica;
+import io.fencepost.raft.Role;
 import io.fencepost.raft.Snapshot;
 import java.nio.file.Path;
 import java.time.Duration;

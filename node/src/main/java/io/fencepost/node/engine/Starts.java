@@ -157,7 +157,8 @@ final class Starts {
       throws IOException {
     try {
       load(group, own, listener);
-      return hosts.open(group, own.stored(), node.startOf(group, own.stored(), own.start()), listener);
+      return hosts.open(
+          group, own.stored(), node.startOf(group, own.stored(), own.start()), listener);
     } catch (DamagedDataException damage) {
       if (alone) {
         IOException refusal = SoleReplica.damaged(damage.getMessage());

@@ -1,11 +1,11 @@
 package io.fencepost.node.engine;
 
-import io.fencepost.raft.Role;
 import static io.fencepost.node.engine.LocalEngines.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import io.fencepost.raft.NodeId;
+import io.fencepost.raft.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -6,6 +6,7 @@ import io.fencepost.protocol.Fitness;
 import io.fencepost.raft.NodeId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class LineupTest {
@@ -19,7 +20,14 @@ class LineupTest {
   @Test
   void equalsKeepTheChartersOrder() {
     Lineup lineup = Lineup.of(CHARTER, A, node -> Fitness.DEMOTED, node -> true);
-    assertThat(lineup).isEqualTo(new Lineup(CHARTER, List.of()));
+    assertThat(lineup).isEqualTo(new Lineup(CHARTER, List.of(), true));
+  }
+
+  @Test
+  void nobodyAsksForTheShardOfASlowNode() {
+    Function<NodeId, Fitness> onlyAIsSlow = node -> node.equals(A) ? Fitness.SLOW : Fitness.FIT;
+    assertThat(CHARTER)
+        .noneMatch(self -> Lineup.of(CHARTER, self, onlyAIsSlow, node -> true).asksForLead());
   }
 
   @Test

@@ -72,9 +72,14 @@ record Batch(long number, LogEnd end, int offset, ByteBuffer bytes, List<Batch.R
       int start = records.position();
       int size = bodies.get(i).size();
       bodies.get(i).copyTo(records);
-      Row row = new Row(item.shard, item.carried, position, start, size, checksum(bytes.slice(start, size)));
+      Row row =
+          new Row(
+              item.shard, item.carried, position, start, size, checksum(bytes.slice(start, size)));
       rows.add(row);
-      bytes.putInt(row.carried ? ~row.shard : row.shard).putLong(position.term()).putLong(position.index());
+      bytes
+          .putInt(row.carried ? ~row.shard : row.shard)
+          .putLong(position.term())
+          .putLong(position.index());
       bytes.putInt(size).putInt(row.checksum);
     }
     bytes.putInt(checksum(bytes.slice(0, tableEnd)));
@@ -108,7 +113,8 @@ record Batch(long number, LogEnd end, int offset, ByteBuffer bytes, List<Batch.R
     for (int i = 0; i < count; i++) {
       int shard = in.getInt();
       Position position = new Position(in.getLong(), in.getLong());
-      Row row = new Row(shard < 0 ? ~shard : shard, shard < 0, position, start, in.getInt(), in.getInt());
+      Row row =
+          new Row(shard < 0 ? ~shard : shard, shard < 0, position, start, in.getInt(), in.getInt());
       rows.add(row);
       start += row.length;
     }

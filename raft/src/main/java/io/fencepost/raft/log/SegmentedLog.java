@@ -1,7 +1,5 @@
 package io.fencepost.raft.log;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import io.fencepost.raft.Entry;
 import io.fencepost.raft.LogRecord;
 import io.fencepost.raft.ReplicaState;
@@ -15,6 +13,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A {@link NodeLog} in a series of {@link Segment} files. Every start begins a new one, so what is

@@ -1,19 +1,19 @@
 package io.fencepost.raft.log;
 
-import com.google.common.collect.Iterables;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.fencepost.raft.Configuration;
 import io.fencepost.raft.Entry;
 import io.fencepost.raft.Members;
 import io.fencepost.raft.Position;
 import io.fencepost.raft.ReplicaState;
 import io.fencepost.raft.StoredReplica;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the synced records say of one shard: its state, and where its entries lie. */
@@ -195,6 +195,8 @@ final class ShardIndex {
 
   private void count(Place place, int sign) {
     bytesBySegment.merge(
-        place.segment.sequence, sign * place.bytes(), (had, more) -> had + more == 0 ? null : had + more);
+        place.segment.sequence,
+        sign * place.bytes(),
+        (had, more) -> had + more == 0 ? null : had + more);
   }
 }
