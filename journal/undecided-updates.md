@@ -17,7 +17,8 @@ An update is parked as `UNDECIDED` if all three of these hold.
 The operator looks for its effect, and either gives it up or runs it with `retry --undecided`.
 
 A database that went back whole looks the same. At first its undecided updates outlasted the resync too. With one change of leader in the outage that was the whole backlog, which a resync promises to deliver.
-So a plain resync under the alarm now frees them. It is already the operator's word that the data went back, since it lists the confirmed updates as lost. It frees none that were queued at `create-tables` or `--only-fence-lost`.
+So a plain resync under the alarm freed them, as the operator's word that the data went back. That was a guess, and [booked a charge twice](bugs/LA4-plain-resync-books-an-undecided-charge-again.md) when the operator just followed the alarm.
+Now only `resync --data-went-back` frees them. It frees none that were queued at `create-tables` or `--only-fence-lost`.
 
 ## The other options
 
@@ -36,3 +37,7 @@ None of these was built, so there are no numbers.
 
 A fence may be put back to a state that lacks nothing but the unconfirmed update. Unless the table of digests or an emptied table shows that, it looks just like a commit that failed, and the update runs again.
 Witnesses are a sample of the latest confirmed writes, so the same holds if only older rows were deleted along with it.
+
+After a cluster's restore, everything that the backup has queued is unconfirmed. A fence that is put back to the moment of that backup lacks nothing else, so its whole queue runs again: the case LA5 with `FENCE_ONLY=1` booked 240 charges twice.
+The same case without that variable, or any restore in which the queue had not been delivered, gives the cluster the same log and the same fence, and there the updates must run. A shard's mark does not tell the two apart, since it is written before a batch and not with it.
+A second copy of each token beside the stamp would show it, for twice the fence's writes, until someone puts back both tables. So it is an assumption that nobody puts a fence back alone without saying so.

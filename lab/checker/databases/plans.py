@@ -205,7 +205,7 @@ def restores(session, faults, servers):
         session.command("database", "verify", name, code=3)
     for name in names:
         session.facts[name].resyncing = session.clock.now()
-    resync = "database", "resync", "--deletions", "skip"  # No row is older than Fencepost.
+    resync = "database", "resync", "--data-went-back", "--deletions", "skip"  # No row is older than Fencepost.
     interrupted = [session.begin(*resync, name, "--rate", 300) for name in names]
     sleep(6)
     for process in interrupted:

@@ -155,16 +155,16 @@ class Departments(Drill):
             paused = self.random.choice(names)  # so that many entities merely lag
             self.order("database", "pause", paused)
             time.sleep(3)
-            commands = [self.begin("database", "resync", name, "--rate", 1000) for name in names * 2]
+            commands = [self.begin("database", "resync", "--data-went-back", name, "--rate", 1000) for name in names * 2]
             time.sleep(2)
             self.shuffled(self.split, lambda: self.stop_leader(signal.SIGKILL))
             self.order("database", "resume", paused)
             for command in commands:
                 command.kill()
-            for name, command in [(name, self.begin("database", "resync", name)) for name in names * 2]:
+            for name, command in [(name, self.begin("database", "resync", "--data-went-back", name)) for name in names * 2]:
                 kept = command.wait(150) == 3 and self.server(name).table(name)["spoilt"][1] == -1
                 self.verdict(kept, "a resync overwrote a row that someone else had changed, or hid it", "P90", "P105", detail=command.stdout.read()[-500:])
-            for command in [self.begin("database", "resync", name, "--replace-changed") for name in names * 2]:
+            for command in [self.begin("database", "resync", "--data-went-back", name, "--replace-changed") for name in names * 2]:
                 self.verdict(command.wait(150) == 5, "a resync did not end in agreement, or hid the loss", "P51", "P87", detail=command.stdout.read()[-500:])
         for name in names:
             self.accept_losses(name)

@@ -61,7 +61,7 @@ final class DatabaseCreateTablesCommand implements Callable<Integer> {
       throw new IllegalStateException("The check of " + name + " found a problem.");
     }
     System.err.printf(
-        "%1$s has its tables. Now run `fencepost database resync %1$s`, with --only-fence-lost if it has lost none of its data.%n",
+        "%1$s has its tables. Now run `fencepost database resync %1$s`, with --only-fence-lost if it has lost none of its data, and otherwise with --data-went-back.%n",
         name);
     return ExitCode.OK;
   }

@@ -124,7 +124,7 @@ final class DatabaseParkedCommand implements Callable<Integer> {
     }
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.UNDECIDED)) {
       System.err.printf(
-          "Look in the database for the effect of each undecided update. If it is there, keep it from running again with `fencepost database give-up %1$s ENTITY`. If not, run `fencepost database retry %1$s ENTITY --undecided`.%n",
+          "Look in the database for the effect of each undecided update. If it is there, keep it from running again with `fencepost database give-up %1$s ENTITY`. If not, run `fencepost database retry %1$s ENTITY --undecided`. If the whole database went back, `fencepost database resync %1$s --data-went-back` runs them all.%n",
           name);
     }
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.CONFLICT)) {

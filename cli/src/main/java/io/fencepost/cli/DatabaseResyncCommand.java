@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
       "Brings a database that was restored from an old backup, or emptied, to the current state,"
           + " deletions included, while updates go on.",
       "Every update that is still queued is delivered, once and in order, unless you pass over it"
-          + " with --deletions skip. THOSE THAT THE DATABASE"
+          + " with --deletions skip, or it is undecided. THOSE THAT THE DATABASE"
           + " CONFIRMED AND THEN LOST DO NOT COME BACK, but only the state that they led to. They"
           + " stay listed in `database lost`. Rows that someone else has changed, and those"
           + " that are ahead, unknown or unadopted, are left alone.",
@@ -33,8 +33,8 @@ import picocli.CommandLine.Option;
     },
     footerHeading = "%nExamples:%n",
     footer = {
-      "  fencepost database resync pharmacy",
-      "  fencepost database resync pharmacy --rate 5000"
+      "  fencepost database resync pharmacy --data-went-back",
+      "  fencepost database resync pharmacy --only-fence-lost --rate 5000"
     })
 final class DatabaseResyncCommand implements Callable<Integer> {
   private enum Choice {
@@ -87,8 +87,22 @@ final class DatabaseResyncCommand implements Callable<Integer> {
               + " still queued, and for no others. One that may have arrived is parked as undecided.")
   private boolean onlyFenceLost;
 
+  // It lets a whole queue arrive with no further decision. It is off because a fence that went back
+  // alone looks the same, and events would then run twice. Give it after a restore or a fail-over.
+  // No gain was measured. See journal/undecided-updates.md.
+  @Option(
+      names = "--data-went-back",
+      description =
+          "Says that the database's data went back together with its fence, as in a restore or a"
+              + " fail-over. Queued updates that may have arrived before that are then run. Without"
+              + " it, those whose second run would show are parked as undecided.")
+  private boolean dataWentBack;
+
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
+    if (dataWentBack && onlyFenceLost) {
+      throw new IllegalArgumentException("Give either --data-went-back or --only-fence-lost.");
+    }
     Deletions decided = Deletions.DELETIONS_UNSPECIFIED;
     if (deletions != null) {
       if (onlyFenceLost) {
@@ -98,6 +112,7 @@ final class DatabaseResyncCommand implements Callable<Integer> {
     }
     return verification.resync(
         withMessages,
+        dataWentBack,
         CompareRequest.newBuilder()
             .setReplaceUnadopted(replaceUnadopted)
             .setReplaceChanged(replaceChanged)

@@ -61,23 +61,46 @@ final class Verification {
     }
   }
 
-  int resync(boolean withMessages, CompareRequest.Builder choices)
+  int resync(boolean withMessages, boolean dataWentBack, CompareRequest.Builder choices)
       throws InterruptedException, ExecutionException {
     try (ComparisonCalls calls = connect();
         Sweep sweep = new Sweep(calls, name, mostPerSecond)) {
       calls.requireRepairable(name);
+      boolean hasNoWord = !dataWentBack && !choices.getOnlyFenceLost();
       if (choices.getOnlyFenceLost()) {
         calls.control(name, QueueControl.newBuilder().setFenceWentBack(true).build());
+      } else if (hasNoWord) {
+        requireNoneUndecided(calls.queue(name));
+        doubtRepeats(calls);
       }
       Tally restoring =
           new Tally(mostExamples, it -> it.getResuming() && it.getStanding() == Standing.RESTORED);
       sweep.records(choices.setRestore(true).build(), restoring);
-      if (!choices.getOnlyFenceLost() && !calls.alarms(name).isEmpty()) {
+      if (dataWentBack) {
         calls.control(name, QueueControl.newBuilder().setDataWentBack(true).build());
+      } else if (hasNoWord) {
+        doubtRepeats(calls); // The sweep itself may have raised the alarm.
       }
       retryParked(calls);
       awaitCouriers(calls, restoring);
       return verify(calls, sweep, restoring, withMessages);
+    }
+  }
+
+  /** Without the operator's word it would also list updates as lost that may be there. */
+  private void requireNoneUndecided(ClusterStatus.Database queue) {
+    if (queue.wentBack()
+        && queue.parkedChains().stream().anyMatch(it -> it.reason().equals("UNDECIDED"))) {
+      throw new IllegalArgumentException(
+          "Nothing was changed. %s has lost tokens, and may have taken updates that are still queued. Give --data-went-back if its data went back too, as in a restore or a fail-over. Give --only-fence-lost if it has all its data."
+              .formatted(name));
+    }
+  }
+
+  /** Once the tokens are repaired, nothing else would show that the fence has gone back. */
+  private void doubtRepeats(ComparisonCalls calls) throws InterruptedException {
+    if (!calls.alarms(name).isEmpty()) {
+      calls.control(name, QueueControl.newBuilder().setTokensWentBack(true).build());
     }
   }
 

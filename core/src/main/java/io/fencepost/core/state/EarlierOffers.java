@@ -31,7 +31,7 @@ public final class EarlierOffers {
 
   /** Whether it is an operator's word on them, whose reach the leader must fill in. */
   public static boolean areJudgedBy(QueueControl control) {
-    return control.getFenceWentBack() || control.getDataWentBack() || control.getRunUndecided();
+    return control.getFenceWentBack() || control.getDataWentBack() || control.getTokensWentBack() || control.getRunUndecided();
   }
 
   /** For a leader: no queued update has a higher token, and all later ones will. */
@@ -132,6 +132,8 @@ public final class EarlierOffers {
       known
           .setDoubtedThrough(known.getFenceLostThrough())
           .setUndoneThrough(control.getQueuedThrough());
+    } else if (control.getTokensWentBack()) {
+      doubt(control.getQueuedThrough());
     } else if (control.getRunUndecided() && control.hasRetryEntity()) {
       known.putAllowed(control.getRetryEntity(), control.getQueuedThrough());
     } else if (control.getRunUndecided()) {

@@ -60,6 +60,19 @@ class EarlierOffersTest {
   }
 
   @Test
+  void aResyncWithoutAWordDoubtsWhatIsQueuedAndOnlyALaterWordFreesIt() {
+    add("a", 10, 0);
+    queue.replay(controlOfNow().setTokensWentBack(true).build());
+    add("b", 20, 0);
+    assertThat(tokensThat(Write::getFenceWentBack)).containsExactly(10L);
+    assertThat(tokensThat(Write::getMayRunAgain)).isEmpty();
+
+    queue.earlierOffers().beganReign(100, /* followsLostPast= */ false);
+    queue.replay(controlOfNow().setDataWentBack(true).build());
+    assertThat(tokensThat(Write::getMayRunAgain)).containsExactly(10L, 20L);
+  }
+
+  @Test
   void aResyncOfARestoredDatabaseFreesAllButWhatWasQueuedOverALostFence() {
     add("a", 10, 0);
     queue.replay(controlOfNow().setFenceWentBack(true).build());

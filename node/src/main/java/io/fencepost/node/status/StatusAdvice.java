@@ -322,7 +322,7 @@ final class StatusAdvice {
               .formatted(database.name()));
     } else if (database.wentBack()) {
       alarms.add(
-          "%1$s went back in time: it lacks updates that it once confirmed, as after a restore from a backup. `fencepost database verify %1$s` shows what is missing, and `fencepost database resync %1$s` puts it right."
+          "%1$s went back in time: it lacks updates that it once confirmed, as after a restore from a backup. `fencepost database verify %1$s` shows what is missing, and `fencepost database resync %1$s` puts it right. Give that --data-went-back, or --only-fence-lost if it has lost none of its data."
               .formatted(database.name()));
     }
   }
@@ -348,7 +348,7 @@ final class StatusAdvice {
     }
     if (hasChain(database, ParkedChain.Reason.UNDECIDED)) {
       alarms.add(
-          "%s may have taken updates whose tokens its fence has lost, such as those of %s. They are parked, so that none takes effect twice. If it has lost no data, a resync must be given --only-fence-lost, or it runs them.%s"
+          "%1$s may have taken updates whose tokens its fence has lost, such as those of %2$s. They are parked, so that none takes effect twice. If its data went back too, `fencepost database resync %1$s --data-went-back` runs them. If it has lost no data, give --only-fence-lost instead.%3$s"
               .formatted(
                   database.name(), firstNames(database, ParkedChain.Reason.UNDECIDED), advice));
     }
