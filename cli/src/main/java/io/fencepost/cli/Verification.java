@@ -7,7 +7,6 @@ import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.ParkedChain.Reason;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.RestoreAlarm;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -22,10 +21,6 @@ final class Verification {
   private static final int DIFFERS = 3;
   private static final int HELD_BACK = 4;
   private static final int LOST = 5;
-  private static final Set<String> REFUSALS =
-      Set.of("REJECTED", "FAILING", "CONFLICT", "ROW_CHANGED", "UNDECIDED");
-  private static final Duration RETRY_PATIENCE = Duration.ofSeconds(10);
-  private static final long PAUSE_MILLIS = 100;
   private static final QueueControl RETRY_PARKED =
       QueueControl.newBuilder().setRetryParked(true).build();
 
@@ -51,8 +46,7 @@ final class Verification {
   @Option(names = "--json", description = "Prints the result as JSON, on one line.")
   private boolean json;
 
-  /** Whether a resync has retried updates that the database had refused. */
-  private boolean hasRetriedRefused;
+  private final RetriedUpdates retried = new RetriedUpdates();
 
   int verify() throws InterruptedException, ExecutionException {
     try (ComparisonCalls calls = connect();
@@ -109,8 +103,7 @@ final class Verification {
     ReconcileCalls steps = new ReconcileCalls(calls, name);
     List<ComparedEntity> outcomes =
         steps.onceDelivered(restoring.chosen(), Set.of(Reason.REJECTED));
-    hasRetriedRefused |=
-        outcomes.stream().anyMatch(it -> REFUSALS.contains(it.getStoppedBy().getReason().name()));
+    outcomes.forEach(it -> retried.add(it.getStoppedBy()));
     outcomes.stream()
         .filter(it -> it.getStanding() == Standing.REJECTED)
         .forEach(it -> restoring.correct(Standing.RESTORED, it));
@@ -145,7 +138,7 @@ final class Verification {
     boolean heldBack =
         restoring == null
             ? tally.count(Standing.PARKED) > 0
-            : hasRetriedRefused && !haveRetriedArrived(calls);
+            : !retried.haveArrived(observer(calls));
     Losses.Summary lost = new Losses(calls, name).summary(mostExamples);
     ComparisonReport report =
         ComparisonReport.of(name, restoring, tally, heldBack, lost, listsRows, withMessages);
@@ -170,26 +163,25 @@ final class Verification {
   }
 
   private void retryParked(ComparisonCalls calls) throws InterruptedException {
-    hasRetriedRefused |= hasRefused(calls.queue(name));
+    if (calls.queue(name).parked() > 0) {
+      try (ParkingCalls parking = new ParkingCalls(endpoints, name)) {
+        parking.list(/* givenUp= */ false, page -> page.getParkedList().forEach(retried::add));
+      }
+    }
     calls.control(name, RETRY_PARKED);
   }
 
-  /** Until the database has answered again, an update that it will refuse looks as if it lagged. */
-  private boolean haveRetriedArrived(ComparisonCalls calls) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    while (true) {
-      Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
-      ClusterStatus.Database queue = calls.queue(name);
-      if (queue.pending() == 0 || queue.oldestMs() < waited.toMillis()) {
-        return true;
-      } else if (hasRefused(queue) || waited.compareTo(RETRY_PATIENCE) > 0) {
-        return false;
+  private RetriedUpdates.Observer observer(ComparisonCalls calls) {
+    return new RetriedUpdates.Observer() {
+      @Override
+      public ClusterStatus.Database queue() throws InterruptedException {
+        return calls.queue(name);
       }
-      Thread.sleep(PAUSE_MILLIS);
-    }
-  }
 
-  private static boolean hasRefused(ClusterStatus.Database queue) {
-    return queue.parkedChains().stream().anyMatch(chain -> REFUSALS.contains(chain.reason()));
+      @Override
+      public List<ComparedEntity> look(List<String> entities) throws InterruptedException {
+        return new ReconcileCalls(calls, name).look(entities);
+      }
+    };
   }
 }
