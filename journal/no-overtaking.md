@@ -28,10 +28,23 @@ These were ruled out by reasoning, and not built.
 
 The first version filtered the rehearsals by the same rule as real writes, so none ran, and nothing was ever parked. `ConflictTest` showed it.
 
+## No bound at all
+
+Until format 9, an update that had failed for ten seconds was parked, and so overtaken. A longer fault that hit only some tied updates could leave a conflict, or an older value in a shared row.
+The reasoning was that an update which always fails must be parked within some bound (DB3, DC23), and that up to any bound a valid one looks the same. The second half is true. The first was a wish: a delay of one database is allowed, and a wrong row is not.
+
+So a failing update now waits just as a locked one does. The proof against it remains, and only says that the database is not down. The courier keeps the rule (`Holders`): in an ordered database it parks nothing for a failure, unless an operator's `let-by` for that very token is in the log. That word works for a lock too.
+
+| option | why not |
+| --- | --- |
+| Park a failing update that is tied to nothing, as before | Its entity's later updates may be tied, and would be overtaken unseen. It holds no other entity until one of them is |
+| Log the holders as parked chains | Every reader of those takes them for out of the order. A new leader finds a holder again in ten seconds |
+| One word for all holders | It would overtake a lock of 400 ms as well |
+
+The price is that one broken row stops all tied updates of its database until a person acts. Several such rows show one after another, since only the first tied one is tried in earnest.
+
 ## What remains
 
-- An entity that is parked as `FAILING` is overtaken. So a fault that lasts over ten seconds, and hits some tied updates but not others, can still leave a conflict for `reconcile`.
-  An update that always fails must be parked within some bound (DB3, DC23), and up to any bound a valid one can look just the same. So no bound avoids this.
-  A lock counts as such a fault if the department's code waits for it beyond the call's deadline, as with `GET_LOCK` or a `lock_timeout` of its own. That was read in the code, and not run.
+- An update that is parked for a verdict, such as a rejection or a changed row, is still overtaken. So is one that was set aside before its database had a tying key.
 - Updates that wait take up room in their shard's loan. Once 2,000 wait behind a locked row, later tied ones wait too, even if none of those 2,000 is tied.
 - A deletion, and any update with events, always counts as tied.

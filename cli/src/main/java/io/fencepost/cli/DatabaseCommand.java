@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       DatabaseCapCommand.class,
       DatabaseParkedCommand.class,
       DatabaseRetryCommand.class,
+      DatabaseLetByCommand.class,
       DatabaseVerifyCommand.class,
       DatabaseResyncCommand.class,
       DatabaseLostCommand.class,

@@ -1,5 +1,7 @@
 package io.fencepost.cli;
 
+import java.util.stream.Stream;
+import io.fencepost.node.status.ClusterStatus.HoldingUpdate;
 import com.google.common.base.CharMatcher;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.GiveUp;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "parked",
     description = {
-      "Lists every entity whose updates are held back from a database, and why.",
+      "Lists every entity whose updates are held back from a database, and why. One that is HOLDING also holds back other entities.",
       "The messages are the database's own, and may quote patients' data. It exits with 1 if a shard has no leader, after listing what it has."
     },
     footerHeading = "%nExamples:%n",
@@ -28,6 +30,8 @@ import picocli.CommandLine.Parameters;
       "  fencepost database parked pharmacy --given-up --json"
     })
 final class DatabaseParkedCommand implements Callable<Integer> {
+  private static final String HOLDING = "HOLDING";
+
   /** A message must neither break the table nor steer the terminal. */
   private static final CharMatcher UNPRINTABLE =
       CharMatcher.javaIsoControl().or(CharMatcher.whitespace());
@@ -58,6 +62,12 @@ final class DatabaseParkedCommand implements Callable<Integer> {
     }
   }
 
+  record Holding(String entity, String reason, long token, long databaseToken, String message, List<String> holds) {
+    static Holding of(HoldingUpdate it) {
+      return new Holding(it.entity(), HOLDING, it.token(), it.databaseToken(), it.message(), it.holds());
+    }
+  }
+
   record GivenUp(String entity, long token, String at, String by, String reason, String message) {}
 
   @Mixin private Endpoints endpoints;
@@ -75,27 +85,28 @@ final class DatabaseParkedCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     ParkedPage.Builder all = ParkedPage.newBuilder();
     try (ParkingCalls calls = new ParkingCalls(endpoints, name)) {
+      List<HoldingUpdate> holding = givenUp ? List.of() : calls.holdingUpdates();
       try {
         calls.list(givenUp, all::mergeFrom);
       } finally {
         if (givenUp) {
           printGivenUp(all.getGivenUpList());
         } else {
-          printParked(all.build());
+          printParked(all.build(), holding);
         }
       }
     }
     return ExitCode.OK;
   }
 
-  private void printParked(ParkedPage all) {
+  private void printParked(ParkedPage all, List<HoldingUpdate> holding) {
     List<ParkedChain> chains = all.getParkedList();
     List<Parked> rows =
-        chains.stream()
-            .map(it -> Parked.of(it, all))
-            .sorted(Comparator.comparing(Parked::entity))
-            .toList();
+        chains.stream().map(it -> Parked.of(it, all)).sorted(Comparator.comparing(Parked::entity)).toList();
     TextTable table = new TextTable("ENTITY", "REASON", "TOKEN>", "DATABASE'S TOKEN>", "MESSAGE");
+    for (HoldingUpdate it : holding) {
+      table.add(it.entity(), HOLDING, Long.toString(it.token()), Long.toString(it.databaseToken()), oneLine(it.message()));
+    }
     for (Parked row : rows) {
       table.add(
           row.entity(),
@@ -104,8 +115,13 @@ final class DatabaseParkedCommand implements Callable<Integer> {
           Long.toString(row.databaseToken()),
           oneLine(row.message()));
     }
-    print(rows, table);
-    System.err.printf("Parked entities: %d.%n", rows.size());
+    print(Stream.concat(holding.stream().map(Holding::of), rows.stream()).toList(), table);
+    System.err.printf("Parked entities: %d.%n", chains.size());
+    for (HoldingUpdate it : holding) {
+      System.err.printf(
+          "The update of %2$s has held back %3$s, for %4$d s. They go on once it passes. If it never will, run `fencepost database let-by %1$s %2$s`.%n",
+          name, oneLine(it.entity()), oneLine(it.whatWaits()), it.forMs() / 1_000);
+    }
     printEvents(rows);
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.REJECTED)) {
       System.err.printf(
@@ -135,7 +151,7 @@ final class DatabaseParkedCommand implements Callable<Integer> {
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.DATABASE_BEHIND)) {
       System.err.printf(
           "For what the database has lost, run `fencepost database resync %s`.%n", name);
-    } else if (!rows.isEmpty()
+    } else if (!chains.isEmpty()
         && chains.stream().allMatch(it -> it.getReason() == ParkedChain.Reason.FAILING)) {
       System.err.println(
           "These are tried again every few seconds, and go on by themselves once the database takes them. For an update that it never will, see `fencepost database give-up --help`.");

@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import java.util.List;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.ControlRequest;
 import io.fencepost.protocol.GiveUp;
@@ -58,6 +59,15 @@ final class ParkingCalls implements AutoCloseable {
         .filter(it -> it.getToken() == token)
         .findAny()
         .map(it -> page.getStakesOrDefault(entity, Stake.getDefaultInstance()));
+  }
+
+  /** By a new status. They are not parked, and no shard keeps a list of them. */
+  List<ClusterStatus.HoldingUpdate> holdingUpdates() throws InterruptedException {
+    status = source.fetch();
+    return status.databases().stream()
+        .filter(it -> it.name().equals(database))
+        .flatMap(it -> it.holdingUpdates().stream())
+        .toList();
   }
 
   /** Sends it again if the answer is lost, so it must be harmless to repeat. */

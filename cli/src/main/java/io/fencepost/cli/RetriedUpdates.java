@@ -70,6 +70,7 @@ final class RetriedUpdates {
         }
         if (tokens.isEmpty()
             || queue.state().equals("paused")
+            || !queue.holdingUpdates().isEmpty()
             || cluster.nowMillis() - lastArrivalMillis > PATIENCE.toMillis()) {
           return tokens.isEmpty();
         }

@@ -50,7 +50,7 @@ final class RetriedUpdatesTest implements RetriedUpdates.Observer {
   public ClusterStatus.Database queue() {
     long oldestMillis = nowMillis + 1_000;
     return new ClusterStatus.Database(
-        "lab", "catching_up", true, 100, 0, oldestMillis, parked.size(), parked, List.of(), 1, 1, null, 0, 0, 0, 0, null, null);
+        "lab", "catching_up", true, 100, 0, oldestMillis, parked.size(), parked, List.of(), List.of(), 1, 1, null, 0, 0, 0, 0, null, null);
   }
 
   @Override

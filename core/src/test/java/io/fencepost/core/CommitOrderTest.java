@@ -4,6 +4,8 @@ import static io.fencepost.core.TiedTable.BED;
 import static io.fencepost.core.TiedTable.NOWHERE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.protocol.LetBy;
+import io.fencepost.protocol.HoldingUpdate;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueControl;
@@ -83,16 +85,55 @@ final class CommitOrderTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 100, 3_000})
-  void anEntityThatAlwaysFailsIsParkedHoweverManyUpdatesItHas(int updates) {
+  void anEntityThatAlwaysFailsHoldsWhatIsTiedUntilAnOperatorLetsTheOthersBy(int updates) {
     Wards wards = new Wards(updates, 1 + updates % 3, 0);
     wards.run("before", 5);
     wards.awaitAllDelivered(10_000);
     wards.table.failing.add("busy");
     IntStream.range(0, updates).forEach(i -> wards.move("busy", BED + 1));
     wards.move("other", BED + 2);
+    wards.world.pass(120_000);
+    wards.move("visitor", NOWHERE);
+    wards.world.pass(8_000);
+    assertThat(wards.table.places).containsKey("visitor").doesNotContainKey("other");
+    assertThat(wards.parked()).isEmpty();
+    assertThat(wards.holdingUpdates()).map(HoldingUpdate::getEntity).containsExactly("busy");
+
+    long token = wards.holdingUpdates().get(0).getToken();
+    wards.control(letBy("busy", token + 1));
+    wards.world.pass(10_000);
+    assertThat(wards.table.places).as("after a word on another update").doesNotContainKey("other");
+    wards.control(letBy("busy", token));
     wards.world.pass(10_000);
     assertThat(wards.table.places).containsKey("other");
     assertThat(wards.parked()).extracting(ParkedChain::getEntity).containsExactly("busy");
+    assertThat(wards.holdingUpdates()).isEmpty();
+    wards.table.failing.clear();
+    wards.awaitAllDelivered(30_000);
+  }
+
+  @Test
+  void aValidHistoryArrivesWholeThoughOnePatientFailsForMinutesAndLeadersChange() {
+    Wards wards = new Wards(1, 3, 0);
+    wards.table.failing.add("x");
+    wards.move("x", BED + 1);
+    wards.move("x", NOWHERE);
+    wards.move("y", BED + 1);
+    for (int minute = 0; minute < 3; minute++) {
+      wards.world.electSomewhere();
+      wards.world.pass(60_000);
+      assertThat(wards.holdingUpdates())
+          .map(it -> it.getEntity() + " holds " + it.getHoldsList())
+          .containsExactly("x holds [y]");
+    }
+    wards.table.failing.clear();
+    wards.awaitAllDelivered(20_000);
+    assertThat(wards.table.conflicts).isZero();
+    assertThat(wards.holdingUpdates()).isEmpty();
+  }
+
+  private static QueueControl.Builder letBy(String entity, long token) {
+    return QueueControl.newBuilder().setLetBy(LetBy.newBuilder().setEntity(entity).setToken(token));
   }
 
   @Test

@@ -121,6 +121,8 @@ final class TiedTable implements Databases {
         answer.setWaits(true);
       } else if (inOrder && locked.contains(patient)) {
         answer.setWaits(true).setMessage("It is locked");
+      } else if (inOrder && failing.contains(patient)) {
+        answer.setWaits(true).setMessage("It fails");
       } else {
         answer.setVerdict(apply(write));
       }

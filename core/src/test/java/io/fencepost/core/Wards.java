@@ -5,6 +5,7 @@ import static io.fencepost.core.TiedTable.NOWHERE;
 import static io.fencepost.core.TiedTable.WITH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.protocol.HoldingUpdate;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.ListParkedRequest;
 import io.fencepost.protocol.ParkedChain;
@@ -82,6 +83,13 @@ final class Wards {
     return world.leaders().stream()
         .flatMap(leader -> leader.listParked(request).stream())
         .flatMap(page -> page.getParkedList().stream())
+        .toList();
+  }
+
+  List<HoldingUpdate> holdingUpdates() {
+    return world.leaders().stream()
+        .flatMap(it -> it.report().stream())
+        .flatMap(it -> it.getQueues(0).getHoldingUpdatesList().stream())
         .toList();
   }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses a courier's updates while its database needs them in the order of commits: first the
  * backlog's, as the {@link Agenda} names them, and then the line's. It passes over the chains that
- * are parked, which a lock never brings about. A {@link Merger} delivers them.
+ * are parked, which no lock or failure brings about without an operator ({@link Holders}). A {@link Merger} delivers them.
  *
  * <p>A chain's own order never rests on this, since updates are only ever taken from its front.
  */
@@ -70,6 +70,7 @@ final class CommitOrder implements Lender.Source {
   private final CatchUpRate pace;
   private final CommitTimes times;
   private final Workers fetchers;
+  private final Holders holders;
   private final Owner owner;
   private boolean needed;
 
@@ -92,7 +93,9 @@ final class CommitOrder implements Lender.Source {
       CatchUpRate pace,
       CommitTimes times,
       Workers fetchers,
+      Holders holders,
       Owner owner) {
+    this.holders = holders;
     this.queue = queue;
     this.chains = chains;
     this.pace = pace;
@@ -219,10 +222,14 @@ final class CommitOrder implements Lender.Source {
   @Override
   public void judge(Loan loan, LoanOutcome outcome, long lentNanos) {
     Batch batch = loan.asBatch(outcome.getOffered());
+    List<Answer> answers = holders.heed(batch, loan.asInBatch(outcome.getAnswersList()));
+    if (!outcome.getHeldUpBy().isEmpty()) {
+      holders.noteHeld(outcome.getHeldEntitiesList());
+    }
     if (outcome.hasFailure() && !loan.items.isEmpty()) {
       owner.failed(batch, outcome.getFailure(), lentNanos);
-    } else if (outcome.getAnswersList().stream().anyMatch(Merger::hasVerdict)) {
-      owner.answered(batch, loan.asInBatch(outcome.getAnswersList()), lentNanos);
+    } else if (answers.stream().anyMatch(Merger::hasVerdict)) {
+      owner.answered(batch, answers, lentNanos);
     }
     int confirmed = strikeConfirmed(batch);
     pace.spend(queue.catchUpCap() > 0 && queue.backlogCount() > 0 ? confirmed : 0);
@@ -235,6 +242,7 @@ final class CommitOrder implements Lender.Source {
     if (outcome.getUntied()) {
       needed = false;
       agenda = null;
+      holders.clear();
       chains.resumeListing();
     }
   }

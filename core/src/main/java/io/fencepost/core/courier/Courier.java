@@ -76,6 +76,7 @@ public final class Courier {
   private final LiveStretch liveStretch;
   private final CatchUpRate pace;
   private final CatchUp catchUp;
+  private final Holders holders;
   private final CommitOrder order;
   private final FastLane fastLane;
   private final Conflicts conflicts;
@@ -135,7 +136,8 @@ public final class Courier {
     catchUp = new CatchUp(queue, chains, pace, ports, fetchBudget, this::sendFetched);
     fetchBudget.add(catchUp);
     CommitTimes times = new CommitTimes(ports.otherShards(), log);
-    order = new CommitOrder(queue, chains, pace, times, ports.fetchers(), new OrderOwner());
+    holders = new Holders(queue, ports.nanoClock());
+    order = new CommitOrder(queue, chains, pace, times, ports.fetchers(), holders, new OrderOwner());
     fastLane = new FastLane(chains, order);
     conflicts = new Conflicts(queue, chains, order, deliveryProgress, ports);
     Function<Lender.Source, Lender> lender =
@@ -350,6 +352,7 @@ public final class Courier {
         .setOldestMs(pending == 0 ? 0 : nowMillis - queue.oldestMillis().orElse(nowMillis))
         .setParked(queue.parked())
         .addAllParkedChains(parkedSample.take())
+        .addAllHoldingUpdates(holders.report())
         .setDrainRate(departures.perSecond())
         .setArrivalRate(arrivals.perSecond())
         .setPeakPending(Math.max(peakPending, pending))
@@ -523,7 +526,7 @@ public final class Courier {
       return;
     }
     if (batch.kind == Batch.Kind.OUT_OF_TURN) {
-      endOutOfTurn(batch, answers);
+      endOutOfTurn(batch, holders.heed(batch, answers));
       return;
     }
     if (answers.get(0).getNeedsOrder()) {

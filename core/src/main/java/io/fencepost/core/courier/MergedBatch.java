@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 final class MergedBatch {
   private static final int MAX_FURTHER = 16;
+  private static final int HELD_ENTITIES_NAMED = 3;
 
   final List<Write> writes = new ArrayList<>();
 
@@ -84,6 +85,17 @@ final class MergedBatch {
         .filter(i -> !Merger.hasVerdict(answers.get(i)) && !answers.get(i).getMessage().isEmpty())
         .mapToObj(i -> writes.get(i).getEntity() + ": " + answers.get(i).getMessage())
         .findFirst();
+  }
+
+  /** The first few entities that wait although none of their own updates is stuck. */
+  List<String> heldEntities(List<Answer> answers) {
+    Set<String> met = new HashSet<>();
+    return IntStream.range(0, answers.size())
+        .filter(i -> answers.get(i).getWaits() && met.add(writes.get(i).getEntity()))
+        .filter(i -> answers.get(i).getMessage().isEmpty())
+        .limit(HELD_ENTITIES_NAMED)
+        .mapToObj(i -> writes.get(i).getEntity())
+        .toList();
   }
 
   private void lineUp(int loan, PriorityQueue<Integer> next) {

@@ -292,6 +292,7 @@ final class Merger {
     LoanOutcome.Builder outcome =
         end(anyWaited && !untied, current.beganNanos + restNanos)
             .setHeldUpBy(stuck.filter(it -> someWait).map(HELD_UP::concat).orElse(""))
+            .addAllHeldEntities(batch.heldEntities(answers))
             .setReachedUs(answers.stream().allMatch(Merger::hasVerdict) ? batch.reachedMicros() : 0)
             .setUntied(untied);
     giveAllBack(

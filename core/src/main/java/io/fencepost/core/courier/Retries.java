@@ -66,9 +66,15 @@ final class Retries {
     this.log = log;
   }
 
-  /** The entry has failed in an ordinary batch. An ordered database has had patience already. */
+  /** The entry has failed in an ordinary batch. For an ordered database, see {@link Holders}. */
   void take(Chain chain, QueueEntry entry, Answer answer) {
-    if (setAside.size() < MAX_SET_ASIDE && !(isOrdered.getAsBoolean() && mayPark())) {
+    if (isOrdered.getAsBoolean()) {
+      if (queue.mayBeOvertaken(entry)) {
+        park(chain, entry, answer);
+      } else {
+        chains.leftOpen(chain);
+      }
+    } else if (setAside.size() < MAX_SET_ASIDE) {
       chains.setAside(chain, new Chain.Setback(entry.token(), nowNanos()));
       setAside.add(chain);
       restNanos = LEAST_REST_NANOS;

@@ -2,6 +2,8 @@ package io.fencepost.core.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BacklogEntryId;
@@ -45,6 +47,7 @@ public final class ApplyQueue {
   private final Resumptions resumptions;
   private final Fates fates;
   private final EarlierOffers earlierOffers;
+  private final Map<String, Long> letBy;
   private Database database;
   private volatile long remappedAtToken;
   private long backlogBytes;
@@ -76,6 +79,7 @@ public final class ApplyQueue {
     resumptions = new Resumptions(storage, this, image);
     fates = new Fates(storage, this, image.getHasLinks());
     earlierOffers = new EarlierOffers(backlog, image);
+    letBy = new HashMap<>(image.getLetByMap());
     backlogBytes = image.getBacklogBytes();
     parked = image.getParked();
     sweptTo = image.getSweptTo();
@@ -178,6 +182,11 @@ public final class ApplyQueue {
     boolean meetsWhatWasSeen =
         decision.hasSeen() && decision.getSeen().getToken() == entry.previous();
     return (meetsWhatWasSeen ? decided.setSeen(decision.getSeen()) : decided).build();
+  }
+
+  /** Whether an operator has said that later commits may pass that update while it is stuck. */
+  public boolean mayBeOvertaken(QueueEntry entry) {
+    return letBy.getOrDefault(entry.entity(), 0L) == entry.token();
   }
 
   public EarlierOffers earlierOffers() {
@@ -365,6 +374,9 @@ public final class ApplyQueue {
     progress.getUnsureGiveUpsList().forEach(fates::doubt);
     fenceMade |= progress.getFenceMade();
     earlierOffers.replay(progress, count() == 0);
+    if (count() == 0) {
+      letBy.clear();
+    }
   }
 
   void replay(QueueControl control) {
@@ -387,6 +399,9 @@ public final class ApplyQueue {
     }
     if (control.hasGiveUp()) {
       giveUp(control.getGiveUp());
+    }
+    if (control.hasLetBy()) {
+      letBy.put(control.getLetBy().getEntity(), control.getLetBy().getToken());
     }
     witnesses.clearAlarm(control.getClearAlarmsList());
     fates.replay(control);
@@ -498,6 +513,7 @@ public final class ApplyQueue {
     witnesses.addTo(image);
     givenUp.addTo(image);
     earlierOffers.addTo(image);
+    image.putAllLetBy(letBy);
     List<QueueEntry> entries = line.between(0, line.end());
     return () -> image.addAllLine(entries.stream().map(QueueEntry::toStored).toList()).build();
   }

@@ -166,6 +166,7 @@ public record ClusterStatus(
       long oldestMs,
       long parked,
       List<ParkedChain> parkedChains,
+      List<HoldingUpdate> holdingUpdates,
       List<RestoreAlarm> restoreAlarms,
       double drainRate,
       double arrivalRate,
@@ -181,6 +182,19 @@ public record ClusterStatus(
     public boolean wentBack() {
       return !restoreAlarms.isEmpty()
           || parkedChains.stream().anyMatch(chain -> chain.reason().equals("DATABASE_BEHIND"));
+    }
+  }
+
+  /**
+   * An update of an ordered database that has been locked or failing for long, and keeps its place.
+   *
+   * @param holds a few other entities whose updates wait
+   */
+  public record HoldingUpdate(String entity, long token, long databaseToken, long forMs, String message, List<String> holds) {
+    /** What it holds back, to end a sentence. */
+    public String whatWaits() {
+      String examples = holds.isEmpty() ? "" : ", such as those of " + String.join(", ", holds);
+      return "its entity's later updates and all that may be tied to them" + examples;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.fencepost.node.status;
 
+import io.fencepost.protocol.HoldingUpdate;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueReport;
@@ -35,6 +36,7 @@ record QueueSum(List<QueueReport> queues) {
         queues.stream().mapToLong(QueueReport::getOldestMs).max().orElse(0),
         sum(QueueReport::getParked),
         parkedChains(),
+        holdingUpdates(),
         restoreAlarms(),
         Math.round(drainRate * 10) / 10.0,
         Math.round(arrivalRate * 10) / 10.0,
@@ -45,6 +47,16 @@ record QueueSum(List<QueueReport> queues) {
         sum(QueueReport::getCatchUpCap),
         anyText(QueueReport::getLastError),
         anyText(QueueReport::getOrderedBecause));
+  }
+
+  /** The one that has held others longest comes first. */
+  private List<ClusterStatus.HoldingUpdate> holdingUpdates() {
+    return queues.stream()
+        .flatMap(queue -> queue.getHoldingUpdatesList().stream())
+        .sorted(Comparator.comparingLong(HoldingUpdate::getForMs).reversed())
+        .limit(PARKED_CHAINS)
+        .map(it -> new ClusterStatus.HoldingUpdate(it.getEntity(), it.getToken(), it.getDatabaseToken(), it.getForMs(), it.getMessage(), it.getHoldsList()))
+        .toList();
   }
 
   private @Nullable String anyText(Function<QueueReport, String> field) {

@@ -364,6 +364,12 @@ final class StatusAdvice {
               .formatted(
                   database.name(), firstNames(database, ParkedChain.Reason.CONFLICT), advice));
     }
+    if (!database.holdingUpdates().isEmpty()) {
+      ClusterStatus.HoldingUpdate first = database.holdingUpdates().get(0);
+      warnings.add(
+          "%1$s cannot take an update of %2$s, which holds back %3$s. They go on once it passes. If it never will, `fencepost database let-by %1$s %2$s` lets the others by.%4$s"
+              .formatted(database.name(), first.entity(), first.whatWaits(), advice));
+    }
     if (hasChain(database, ParkedChain.Reason.FAILING)) {
       warnings.add(
           "%s keeps failing to take the updates of some entities, such as %s. They are parked, and go on by themselves once it can.%s"

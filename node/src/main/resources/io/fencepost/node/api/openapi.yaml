@@ -508,7 +508,7 @@ components:
         waiting_for: { type: string }
     Database:
       type: object
-      required: [name, state, complete, pending, pending_bytes, oldest_ms, parked, parked_chains, restore_alarms, drain_rate, arrival_rate, seconds_to_go, progress, budget_bytes, budget_used, catch_up_cap, last_error, ordered_because]
+      required: [name, state, complete, pending, pending_bytes, oldest_ms, parked, parked_chains, holding_updates, restore_alarms, drain_rate, arrival_rate, seconds_to_go, progress, budget_bytes, budget_used, catch_up_cap, last_error, ordered_because]
       properties:
         name: { type: string }
         state: { enum: [up, catching_up, down, paused, unknown] }
@@ -518,6 +518,7 @@ components:
         oldest_ms: { $ref: "#/components/schemas/Count" }
         parked: { $ref: "#/components/schemas/Count" }
         parked_chains: { type: array, items: { $ref: "#/components/schemas/ParkedChain" } }
+        holding_updates: { type: array, items: { $ref: "#/components/schemas/HoldingUpdate" } }
         restore_alarms: { type: array, items: { $ref: "#/components/schemas/RestoreAlarm" } }
         drain_rate: { type: number }
         arrival_rate: { type: number }
@@ -536,6 +537,17 @@ components:
         token: { $ref: "#/components/schemas/Version" }
         reason: { $ref: "#/components/schemas/ParkedReason" }
         database_token: { $ref: "#/components/schemas/Count" }
+    HoldingUpdate:
+      description: An update of an ordered database that has been locked or failing for ten seconds, and holds back all that may be tied to it.
+      type: object
+      required: [entity, token, database_token, for_ms, message, holds]
+      properties:
+        entity: { type: string }
+        token: { $ref: "#/components/schemas/Version" }
+        database_token: { $ref: "#/components/schemas/Count" }
+        for_ms: { $ref: "#/components/schemas/Count" }
+        message: { type: string, description: What fails. It quotes no data. }
+        holds: { type: array, items: { type: string }, description: A few other entities whose updates wait. }
     RestoreAlarm:
       type: object
       required: [entity, token, slot, database_token, noticed_ms]

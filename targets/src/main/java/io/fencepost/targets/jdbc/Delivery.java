@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Entangled} are run further apart.
  *
  * <p>A batch in the order of commits takes effect in that order. A write that is locked or failing
- * keeps its {@link Precedence}, until it is refused or there is proof against it.
+ * keeps its {@link Precedence}, until it passes or is refused.
  */
 final class Delivery {
   /** Well within MariaDB's and MySQL's default packet. */
@@ -114,7 +114,7 @@ final class Delivery {
   private final boolean inOrder;
 
   /** Null until the first connection. */
-  private @Nullable Ties ties;
+  private volatile @Nullable Ties ties;
 
   /** Whether a write of a batch in order is stuck for what may be an outage. */
   private boolean mayBeOutage;
@@ -152,7 +152,7 @@ final class Delivery {
     sieve = new Sieve(shared.sifting(), batch);
     precedence = new Precedence(shared, batch);
     inOrder = batch.get(0).getCommittedUs() != 0 || precedence.isOutOfTurn();
-    turns = new ArrayDeque<>(shared.suspects().turnsFor(batch, inOrder, answers::failed));
+    turns = new ArrayDeque<>(shared.suspects().turnsFor(batch, inOrder, this::noteFailed));
     if (inOrder) {
       holdThoseThatRest();
     }
@@ -191,15 +191,32 @@ final class Delivery {
       dialect.waitForLocks(connection, true);
     }
     // A courier heeds no verdict beside this. So if there are some, its next batch is told.
-    if (lacksOrder() && !answers.hasAny()) {
-      return withFirst(answers.all(), first -> first.setNeedsOrder(true));
+    List<Answer> given = keepingPlaces(answers.all());
+    if (lacksOrder()
+        && given.stream().allMatch(it -> it.getVerdict() == Answer.Verdict.VERDICT_UNSPECIFIED)) {
+      return withFirst(given, first -> first.setNeedsOrder(true));
     }
     if (!inOrder) {
-      return answers.all();
+      return given;
     }
     boolean isWell = !mayBeOutage || othersPass || precedence.isOutOfTurn();
-    List<Answer> all = isWell ? precedence.mark(answers.all()) : answers.all();
+    List<Answer> all = isWell ? precedence.mark(given) : given;
     return ties.needOrder() ? all : withFirst(all, first -> first.setUntied(true));
+  }
+
+  /** A courier lets others pass a write that has failed. A retry's has been passed already. */
+  private List<Answer> keepingPlaces(List<Answer> given) {
+    boolean mayBeTied = ties == null || ties.needOrder();
+    return mayBeTied && (inOrder || batch.get(0).getCouldBeOrdered())
+        ? Precedence.withoutFailures(given)
+        : given;
+  }
+
+  private void noteFailed(int place, String words) {
+    answers.failed(place, words);
+    if (inOrder) {
+      precedence.noteStuck(place);
+    }
   }
 
   /** Whether the courier has yet to learn that these writes must come in order. */
@@ -287,7 +304,7 @@ final class Delivery {
     if (proven >= 0) {
       answers.failed(proven, why);
     }
-    return answers.salvage(why);
+    return answers.salvage(why).map(this::keepingPlaces);
   }
 
   private void beginTurn() {
@@ -744,7 +761,7 @@ final class Delivery {
   }
 
   private void fail(int place, String words) {
-    answers.failed(place, words);
+    noteFailed(place, words);
     failuresInARow++;
   }
 

@@ -69,6 +69,13 @@ final class Precedence {
     return waiting.stream().filter(place -> met.add(batch.get(place).getEntity())).boxed().toList();
   }
 
+  /** Where order matters, a write that has failed keeps its place, like one that is locked. */
+  static List<Answer> withoutFailures(List<Answer> answers) {
+    return answers.stream()
+        .map(it -> it.getVerdict() == Answer.Verdict.FAILED ? it.toBuilder().clearVerdict().setWaits(true).build() : it)
+        .toList();
+  }
+
   List<Answer> mark(List<Answer> answers) {
     List<Answer> marked = new ArrayList<>(answers);
     for (int place = 0; place < marked.size(); place++) {

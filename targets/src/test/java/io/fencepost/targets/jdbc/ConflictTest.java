@@ -2,7 +2,6 @@ package io.fencepost.targets.jdbc;
 
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.protocol.Answer.Verdict.CONFLICT;
-import static io.fencepost.protocol.Answer.Verdict.FAILED;
 import static io.fencepost.protocol.Answer.Verdict.REJECTED;
 import static io.fencepost.protocol.Answer.Verdict.STALE;
 import static io.fencepost.protocol.Answer.Verdict.VERDICT_UNSPECIFIED;
@@ -145,18 +144,6 @@ class ConflictTest extends OnEachServer {
     Target target = connect(MAPPED);
     assertThat(offerUntilAllHaveVerdicts(target, handovers(), Duration.ZERO).values())
         .isSubsetOf(APPLIED, STALE);
-  }
-
-  @Test
-  void anUpdateThatLooksLikeAnOutageHoldsUpOnlyItself() {
-    makeKeyImmediate();
-    failWhile("stays", "NEW.id = 'poison'");
-    List<Write> writes = new ArrayList<>(List.of(move("poison", "9")));
-    writes.addAll(handovers());
-    Map<Write, Answer.Verdict> verdicts =
-        offerUntilAllHaveVerdicts(connect(MAPPED), writes, Duration.ofSeconds(20));
-    assertThat(verdicts.remove(writes.get(0))).isEqualTo(FAILED);
-    assertThat(verdicts.values()).containsOnly(APPLIED);
   }
 
   /** As a courier would. Twenty calls must be enough, once the patience is over. */

@@ -95,6 +95,27 @@ class PrecedenceTest extends OnEachServer {
     }
   }
 
+  /** Twelve seconds outlast the proof that this is no outage. */
+  @Test
+  void anUpdateThatKeepsFailingHoldsWhatMayBeTiedToItAndNothingElse() throws InterruptedException {
+    failWhile("stays", "NEW.id = 'poison'");
+    Target target = connect(MAPPED);
+    offer(target, move("z", 3));
+    List<Write> batch = List.of(move("poison", 1), move("y", 2), move("z", 3));
+    List<Answer> answers = List.of();
+    long startNanos = System.nanoTime();
+    while (answers.isEmpty() || System.nanoTime() - startNanos < 12_000_000_000L) {
+      Thread.sleep(200);
+      answers = target.apply(batch).exceptionally(outage -> List.of()).join();
+    }
+
+    assertThat(answers).map(Answer::getWaits).containsExactly(true, true, false);
+    assertThat(answers).map(it -> it.getMessage().isEmpty()).containsExactly(false, true, true);
+    assertThat(answers).map(Answer::getVerdict).containsExactly(VERDICT_UNSPECIFIED, VERDICT_UNSPECIFIED, STALE);
+    assertThat(server.query("SELECT id FROM stays")).containsExactly("z");
+    assertThat(verdicts(target, batch.get(1))).as("once it is let by").containsExactly(APPLIED);
+  }
+
   @Test
   void onlyWhatChangesNoColumnOfAKeyGoesOutOfTurn() {
     Target target = connect(MAPPED);
