@@ -10,8 +10,10 @@
 
 **What was dropped.** Logging the part's own value as adopted needs no new format. But the value would then bear the row's token, under which no give-up is listed. The list of give-ups cannot decide alone either, since it does not show whether a lost past wrote a later part.
 
-**Still open.** A fence that noted no data token cannot tell, and its row is adopted as before. That is so if an earlier version delivered the give-up or a later event. For own statements and stand-in stores it is also so after a repair that moved only the token.
+**The rest, fixed in format 9.** A fence that noted no data token could not tell, and its row was adopted as before. That was so if an earlier version delivered the give-up or a later event, and for own statements and stand-in stores after a repair that moved only the token.
+Such a repair now keeps the data token, as it did for mapped tables. A give-up now says in the log that its fence can be believed. If the part's give-up does not say so, or the fence has no note, and the row is ahead and differs, the part stays unknown.
+`reconcile` does not work on an unknown part, so the operator decides with `import --keep-part` or `--keep-row`.
 
 **Cost.** Such an adoption needs format 8, and the part is unknown until the upgrade is finished. A stand-in store does one more look-up for each row that is read with its value, and for each entity that gets a write other than an update with a part.
 
-**Test.** `RestoredTest.aRowWithOlderDataGivesThePartOnlyItsToken`, `TargetConformance.tellsHowOldItsDataIsFromAGiveUpUntilTheNextPart`, `OnceTest`, and the case AC5.
+**Test.** `RestoredTest.aRowWithOlderDataGivesThePartOnlyItsToken`, `TargetConformance.tellsHowOldItsDataIsFromAGiveUpUntilTheNextPart`, `OnceTest`, `UndatedRowTest`, `TargetConformance.aRepairThatMovesOnlyTheTokenLeavesTheDataAsOldAsItWas`, and the case AC5.

@@ -1,9 +1,8 @@
 package io.fencepost.cli;
 
-import java.util.stream.Stream;
-import io.fencepost.node.status.ClusterStatus.HoldingUpdate;
 import com.google.common.base.CharMatcher;
 import io.fencepost.node.status.ClusterStatus;
+import io.fencepost.node.status.ClusterStatus.HoldingUpdate;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ParkedPage;
@@ -12,6 +11,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -62,9 +62,16 @@ final class DatabaseParkedCommand implements Callable<Integer> {
     }
   }
 
-  record Holding(String entity, String reason, long token, long databaseToken, String message, List<String> holds) {
+  record Holding(
+      String entity,
+      String reason,
+      long token,
+      long databaseToken,
+      String message,
+      List<String> holds) {
     static Holding of(HoldingUpdate it) {
-      return new Holding(it.entity(), HOLDING, it.token(), it.databaseToken(), it.message(), it.holds());
+      return new Holding(
+          it.entity(), HOLDING, it.token(), it.databaseToken(), it.message(), it.holds());
     }
   }
 
@@ -102,10 +109,18 @@ final class DatabaseParkedCommand implements Callable<Integer> {
   private void printParked(ParkedPage all, List<HoldingUpdate> holding) {
     List<ParkedChain> chains = all.getParkedList();
     List<Parked> rows =
-        chains.stream().map(it -> Parked.of(it, all)).sorted(Comparator.comparing(Parked::entity)).toList();
+        chains.stream()
+            .map(it -> Parked.of(it, all))
+            .sorted(Comparator.comparing(Parked::entity))
+            .toList();
     TextTable table = new TextTable("ENTITY", "REASON", "TOKEN>", "DATABASE'S TOKEN>", "MESSAGE");
     for (HoldingUpdate it : holding) {
-      table.add(it.entity(), HOLDING, Long.toString(it.token()), Long.toString(it.databaseToken()), oneLine(it.message()));
+      table.add(
+          it.entity(),
+          HOLDING,
+          Long.toString(it.token()),
+          Long.toString(it.databaseToken()),
+          oneLine(it.message()));
     }
     for (Parked row : rows) {
       table.add(

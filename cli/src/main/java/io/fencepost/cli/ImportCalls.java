@@ -44,6 +44,9 @@ final class ImportCalls implements AutoCloseable {
   private final Duration patience;
   private final ImportProgress progress;
 
+  /** It has only the operator's choices. */
+  private final AdoptRequest choices;
+
   /** Of all shards, or empty until they are known again. */
   private volatile List<Leader> leaders = List.of();
 
@@ -52,7 +55,9 @@ final class ImportCalls implements AutoCloseable {
       DatabaseList list,
       Database database,
       Duration patience,
-      ImportProgress progress) {
+      ImportProgress progress,
+      AdoptRequest choices) {
+    this.choices = choices;
     status = new StatusSource(endpoints);
     this.list = list;
     this.database = database;
@@ -154,7 +159,7 @@ final class ImportCalls implements AutoCloseable {
     for (Leader leader : known) {
       List<String> owned = keys.stream().filter(leader::owns).toList();
       AdoptRequest request =
-          AdoptRequest.newBuilder()
+          choices.toBuilder()
               .setShard(leader.shard())
               .setDatabase(database)
               .addAllEntities(owned)

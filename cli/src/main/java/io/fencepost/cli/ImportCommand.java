@@ -1,10 +1,14 @@
 package io.fencepost.cli;
 
+import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.targets.DatabaseSpec;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -48,6 +52,16 @@ final class ImportCommand implements Callable<Integer> {
       description = "How long to wait for a node or the database that is away. Default: 120.")
   private int waitSeconds = 120;
 
+  @Option(
+      names = "--keep-part",
+      paramLabel = "ENTITY",
+      description =
+          "For an entity that is listed because its part was given up: the part is newer.")
+  private List<String> keepsParts = new ArrayList<>();
+
+  @Option(names = "--keep-row", paramLabel = "ENTITY", description = "Likewise: the row is newer.")
+  private List<String> keepsRows = new ArrayList<>();
+
   static ImportCommand of(Endpoints endpoints, String database) {
     ImportCommand command = new ImportCommand();
     command.endpoints = endpoints;
@@ -64,6 +78,9 @@ final class ImportCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException, ExecutionException {
     if (!(rowsPerSecond >= 1) || waitSeconds < 0) {
       throw new IllegalArgumentException("--rate must be at least 1, and --wait at least 0.");
+    }
+    if (!Collections.disjoint(keepsParts, keepsRows)) {
+      throw new IllegalArgumentException("Give an entity either --keep-part or --keep-row.");
     }
     try (DatabaseList list = new DatabaseList(endpoints)) {
       Database listed = DatabaseList.named(name, list.charter());
@@ -94,8 +111,11 @@ final class ImportCommand implements Callable<Integer> {
   private int run(DatabaseList list, Database database)
       throws InterruptedException, ExecutionException {
     ImportProgress progress = new ImportProgress(name);
+    AdoptRequest choices =
+        AdoptRequest.newBuilder().addAllKeepsParts(keepsParts).addAllKeepsRows(keepsRows).build();
     try (ImportCalls calls =
-            new ImportCalls(endpoints, list, database, Duration.ofSeconds(waitSeconds), progress);
+            new ImportCalls(
+                endpoints, list, database, Duration.ofSeconds(waitSeconds), progress, choices);
         progress) {
       new ImportRun(calls, Listing.allOf(database), progress, rowsPerSecond).toTheEnd();
     }

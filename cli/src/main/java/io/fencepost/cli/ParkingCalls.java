@@ -1,6 +1,5 @@
 package io.fencepost.cli;
 
-import java.util.List;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.ControlRequest;
 import io.fencepost.protocol.GiveUp;
@@ -12,6 +11,7 @@ import io.fencepost.protocol.Stake;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;

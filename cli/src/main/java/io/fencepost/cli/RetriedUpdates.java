@@ -16,7 +16,8 @@ import java.util.Set;
  */
 final class RetriedUpdates {
   private static final Set<Reason> REFUSALS =
-      Set.of(Reason.REJECTED, Reason.FAILING, Reason.CONFLICT, Reason.ROW_CHANGED, Reason.UNDECIDED);
+      Set.of(
+          Reason.REJECTED, Reason.FAILING, Reason.CONFLICT, Reason.ROW_CHANGED, Reason.UNDECIDED);
 
   /** For so long it looks whether what is queued behind them is refused too. */
   private static final Duration WATCH = Duration.ofSeconds(10);

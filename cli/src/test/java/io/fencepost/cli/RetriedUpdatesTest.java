@@ -50,14 +50,37 @@ final class RetriedUpdatesTest implements RetriedUpdates.Observer {
   public ClusterStatus.Database queue() {
     long oldestMillis = nowMillis + 1_000;
     return new ClusterStatus.Database(
-        "lab", "catching_up", true, 100, 0, oldestMillis, parked.size(), parked, List.of(), List.of(), 1, 1, null, 0, 0, 0, 0, null, null);
+        "lab",
+        "catching_up",
+        true,
+        100,
+        0,
+        oldestMillis,
+        parked.size(),
+        parked,
+        List.of(),
+        List.of(),
+        1,
+        1,
+        null,
+        0,
+        0,
+        0,
+        0,
+        null,
+        null);
   }
 
   @Override
   public List<ComparedEntity> look(List<String> entities) {
     long arrived = Math.min(lastToArrive, nowMillis / MILLIS_FOR_EACH);
     return entities.stream()
-        .map(it -> ComparedEntity.newBuilder().setEntity(it).setDatabaseToken(Long.parseLong(it) <= arrived ? TOKEN : 0).build())
+        .map(
+            it ->
+                ComparedEntity.newBuilder()
+                    .setEntity(it)
+                    .setDatabaseToken(Long.parseLong(it) <= arrived ? TOKEN : 0)
+                    .build())
         .toList();
   }
 

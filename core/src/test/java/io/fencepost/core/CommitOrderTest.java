@@ -4,9 +4,9 @@ import static io.fencepost.core.TiedTable.BED;
 import static io.fencepost.core.TiedTable.NOWHERE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencepost.protocol.LetBy;
-import io.fencepost.protocol.HoldingUpdate;
 import io.fencepost.protocol.GiveUp;
+import io.fencepost.protocol.HoldingUpdate;
+import io.fencepost.protocol.LetBy;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueControl;
 import java.util.List;

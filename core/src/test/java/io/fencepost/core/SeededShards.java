@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Shards of two replicas each, with seeded delays. A deposed leader hears of it late. */
@@ -84,6 +85,10 @@ final class SeededShards {
   @Nullable Shard barred;
 
   int mergeCalls;
+
+  /** For entries as an earlier version wrote them. */
+  UnaryOperator<LogEntry> asLogged = UnaryOperator.identity();
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
   private final List<Group> groups = new ArrayList<>();
@@ -393,7 +398,8 @@ final class SeededShards {
     }
 
     @Override
-    public void propose(long proposedIn, LogEntry entry) {
+    public void propose(long proposedIn, LogEntry proposed) {
+      LogEntry entry = asLogged.apply(proposed);
       lastAppendNanos = Math.max(lastAppendNanos, nowNanos + random.nextLong(4 * MILLISECOND));
       // What a leader had in flight when it was deposed is saved up to some point.
       boolean mayOutlastTerm = proposedIn == term && random.nextBoolean();

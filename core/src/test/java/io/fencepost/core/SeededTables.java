@@ -35,6 +35,7 @@ final class SeededTables implements Databases {
   int longestReadMillis = 3;
   int mostReadBytes = Integer.MAX_VALUE;
   int reads;
+  boolean rejectsUpdates;
 
   private final SeededShards world;
   private final Map<Key, HeldRow> rows = new HashMap<>();
@@ -146,6 +147,8 @@ final class SeededTables implements Databases {
       return answer.setVerdict(Verdict.GAP).build();
     } else if (write.getFirst() && !held.getValue().isEmpty()) {
       return answer.setVerdict(Verdict.UNADOPTED).build();
+    } else if (rejectsUpdates && write.getKind() == Write.Kind.UPDATE) {
+      return answer.setVerdict(Verdict.REJECTED).build();
     }
     applied.add(new Applied(database, held, write));
     keys.add(write.getKey());

@@ -5,8 +5,8 @@ import static io.fencepost.core.TiedTable.NOWHERE;
 import static io.fencepost.core.TiedTable.WITH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencepost.protocol.HoldingUpdate;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HoldingUpdate;
 import io.fencepost.protocol.ListParkedRequest;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueControl;

@@ -24,14 +24,12 @@ public final class FenceRule {
   }
 
   /**
-   * The data token once that write is applied. It stays behind from a give-up until the next part
-   * or repair.
+   * The data token once that write is applied. It stays behind from a give-up until the next value.
    */
   public static long dataTokenAfter(Write write, long dataToken) {
+    boolean isGivenUp = write.getEventsCount() == 0 && !write.getRepair();
     boolean staysBehind =
-        write.getKind() == Write.Kind.TOKEN_ONLY
-            && !write.getRepair()
-            && (write.getEventsCount() == 0 || dataToken < write.getPrevious());
+        write.getKind() == Write.Kind.TOKEN_ONLY && (isGivenUp || dataToken < write.getPrevious());
     return staysBehind ? dataToken : write.getToken();
   }
 

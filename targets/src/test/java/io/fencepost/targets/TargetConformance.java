@@ -102,6 +102,22 @@ public abstract class TargetConformance extends TargetFixture {
         .containsExactly(2L, -1L, -1L, -1L, 0L);
   }
 
+  @Test
+  void aRepairThatMovesOnlyTheTokenLeavesTheDataAsOldAsItWas() {
+    if (!givesValuesBack()) {
+      return;
+    }
+    offer(write("a", 2, 0), write("b", 2, 0));
+    offer(givenUp("a", 3, 2));
+    offer(
+        givenUp("a", 5, 3).toBuilder().setRepair(true).build(),
+        givenUp("b", 5, 2).toBuilder().setRepair(true).build());
+
+    assertThat(target.read(List.of("a", "b"), true).join())
+        .map(it -> it.getToken() + " " + (it.hasDataToken() ? it.getDataToken() : "none"))
+        .containsExactly("5 2", "5 none");
+  }
+
   private static Write givenUp(String entity, long token, long previous) {
     return of(Kind.TOKEN_ONLY, write(entity, token, previous, ""));
   }

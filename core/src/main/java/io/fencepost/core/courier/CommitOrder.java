@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses a courier's updates while its database needs them in the order of commits: first the
  * backlog's, as the {@link Agenda} names them, and then the line's. It passes over the chains that
- * are parked, which no lock or failure brings about without an operator ({@link Holders}). A {@link Merger} delivers them.
+ * are parked, which no lock or failure brings about without an operator ({@link Holders}). A {@link
+ * Merger} delivers them.
  *
  * <p>A chain's own order never rests on this, since updates are only ever taken from its front.
  */

@@ -137,7 +137,8 @@ public final class Courier {
     fetchBudget.add(catchUp);
     CommitTimes times = new CommitTimes(ports.otherShards(), log);
     holders = new Holders(queue, ports.nanoClock());
-    order = new CommitOrder(queue, chains, pace, times, ports.fetchers(), holders, new OrderOwner());
+    order =
+        new CommitOrder(queue, chains, pace, times, ports.fetchers(), holders, new OrderOwner());
     fastLane = new FastLane(chains, order);
     conflicts = new Conflicts(queue, chains, order, deliveryProgress, ports);
     Function<Lender.Source, Lender> lender =

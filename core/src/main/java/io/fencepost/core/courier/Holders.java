@@ -24,7 +24,8 @@ final class Holders {
   /** Well beyond the longest call. One that is not met for so long waits for something else. */
   private static final long FORGOTTEN_AFTER_NANOS = 30_000_000_000L;
 
-  private record Holder(long token, long previous, String message, long sinceNanos, long lastNanos) {}
+  private record Holder(
+      long token, long previous, String message, long sinceNanos, long lastNanos) {}
 
   private final ApplyQueue queue;
   private final LongSupplier nanoClock;
@@ -37,8 +38,8 @@ final class Holders {
   }
 
   /**
-   * Takes the answers of an ordered database. In those that it returns, an update has {@code FAILED}
-   * only if it is stuck and may be overtaken, since that verdict parks it.
+   * Takes the answers of an ordered database. In those that it returns, an update has {@code
+   * FAILED} only if it is stuck and may be overtaken, since that verdict parks it.
    */
   List<Answer> heed(Batch batch, List<Answer> answers) {
     long nowNanos = nanoClock.getAsLong();
@@ -70,7 +71,8 @@ final class Holders {
             shown.add(
                 HoldingUpdate.newBuilder()
                     .setEntity(entity)
-                    .setToken(holder.token).setDatabaseToken(holder.previous)
+                    .setToken(holder.token)
+                    .setDatabaseToken(holder.previous)
                     .setForMs((nowNanos - holder.sinceNanos) / 1_000_000)
                     .setMessage(holder.message)
                     .addAllHolds(held)
@@ -86,7 +88,8 @@ final class Holders {
             || answer.getWaits() && !answer.getMessage().isEmpty();
     if (!isStuck) {
       if (Merger.hasVerdict(answer) && !holders.isEmpty()) {
-        holders.computeIfPresent(entry.entity(), (same, it) -> it.token > entry.token() ? it : null);
+        holders.computeIfPresent(
+            entry.entity(), (same, it) -> it.token > entry.token() ? it : null);
       }
       return answer;
     }
@@ -96,7 +99,9 @@ final class Holders {
     }
     Holder before = holders.get(entry.entity());
     long since = before != null && before.token == entry.token() ? before.sinceNanos : nowNanos;
-    holders.put(entry.entity(), new Holder(entry.token(), entry.previous(), answer.getMessage(), since, nowNanos));
+    holders.put(
+        entry.entity(),
+        new Holder(entry.token(), entry.previous(), answer.getMessage(), since, nowNanos));
     return answer.toBuilder().clearVerdict().setWaits(true).build();
   }
 }

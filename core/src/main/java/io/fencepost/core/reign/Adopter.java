@@ -7,9 +7,11 @@ import com.google.protobuf.ByteString;
 import io.fencepost.core.compare.RowOverlay;
 import io.fencepost.core.state.Fates;
 import io.fencepost.core.state.Formats;
+import io.fencepost.core.state.GivenUp;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.core.state.Records;
 import io.fencepost.core.state.Restored;
+import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Intent;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * <p>After a restore, a part from the backup counts only once its row is seen not to be ahead of
  * it. That is not logged, since it would cost a write for every part. A row that is ahead replaces
  * those of the part's fields that it holds, unless its data is older. Then it gives only its token.
+ * If nothing tells which is older, the part stays unknown until an operator has chosen.
  */
 final class Adopter {
   private static final int MAX_CHECKS_IN_FLIGHT = 2;
@@ -90,7 +94,14 @@ final class Adopter {
   private final Context reign;
   private final Database database;
   private final Records records;
+  private final GivenUp givenUp;
   private final Probe probe;
+
+  /**
+   * For each entity that the operator has chosen for, whether it keeps its part. Workers read it.
+   */
+  private final Map<String, Boolean> keepsPart = new ConcurrentHashMap<>();
+
   private final Map<String, Wanted> open = new HashMap<>();
   private final Set<String> owed = new HashSet<>();
 
@@ -110,6 +121,7 @@ final class Adopter {
     this.reign = reign;
     this.database = database;
     records = reign.state().records();
+    givenUp = reign.state().queues().withId(database.getId()).givenUp();
     probe = new Probe(reign, database);
   }
 
@@ -130,6 +142,11 @@ final class Adopter {
   /** It may then be in the middle of a restore, and lack any row. */
   boolean isPaused() {
     return reign.state().queues().withId(database.getId()).isPaused();
+  }
+
+  void heedChoices(AdoptRequest request) {
+    request.getKeepsPartsList().forEach(entity -> keepsPart.put(entity, true));
+    request.getKeepsRowsList().forEach(entity -> keepsPart.put(entity, false));
   }
 
   /** Calls back once, later, unless the reign ends first. */
@@ -342,7 +359,15 @@ final class Adopter {
   /** The lock keeps the record still while a worker reads it. */
   private Judged judge(Turn turn) {
     StoredRecord record = records.read(turn.wanted().entity());
-    if (Adoption.hasOlderData(turn.row(), record, database)) {
+    boolean hasOlderData = Adoption.hasOlderData(turn.row(), record, database);
+    if (!hasOlderData && isUndated(turn.row(), record)) {
+      Boolean choice = keepsPart.get(turn.wanted().entity());
+      if (choice == null) {
+        return new Judged(record.getVersion(), turn.row().getToken(), null, Adoption.UNDATED);
+      }
+      hasOlderData = choice;
+    }
+    if (hasOlderData) {
       return new Judged(record.getVersion(), turn.row().getToken(), null, Adoption.ADOPTED);
     }
     long own = new PartTokens(record).of(database.getId());
@@ -354,6 +379,14 @@ final class Adopter {
         followsRow ? turn.row().getToken() : own,
         row.getValue(),
         Adoption.of(row, record, database));
+  }
+
+  private boolean isUndated(HeldRow row, StoredRecord record) {
+    return Adoption.mayHaveOlderData(row, record, database, givenUp)
+        && !reign
+            .ports()
+            .databases()
+            .matches(database, new RecordDraft(record).value(database.getId()), row.getValue());
   }
 
   private HeldRow withRestOfPart(HeldRow row, StoredRecord record) {

@@ -1,6 +1,7 @@
 package io.fencepost.core.reign;
 
 import io.fencepost.core.base.Json;
+import io.fencepost.core.state.GivenUp;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Database;
@@ -33,6 +34,10 @@ record Adoption(Kind kind, String why) {
       unfit(
           "It has a token, but the database has no read and keys statements to give its part. Add them with `fencepost database set`.");
 
+  static final Adoption UNDATED =
+      unfit(
+          "Its part was given up, and the fence cannot tell whether a later one has reached the row. Look at the row, and run `fencepost import` with --keep-part or --keep-row for it.");
+
   static Adoption unavailable(String why) {
     return new Adoption(Kind.UNAVAILABLE, why);
   }
@@ -60,6 +65,24 @@ record Adoption(Kind kind, String why) {
         && row.getDataToken() < parts.valueToken(database.getId())
         && row.getToken() < Limits.ROW_TOKEN_LIMIT
         && isAhead(row, parts.token(database.getId()), database);
+  }
+
+  /**
+   * Whether the row may be so, and its fence could not tell. An earlier version may have moved the
+   * token without a data token, and a fence of own statements may have no place for one.
+   */
+  static boolean mayHaveOlderData(
+      HeldRow row, StoredRecord record, Database database, GivenUp givenUp) {
+    RecordDraft parts = new RecordDraft(record);
+    boolean hasNoNote =
+        database.getJdbc().hasStatements() && row.getSince() == HeldRow.Since.UNRECORDED;
+    return row.hasValue()
+        && row.getToken() < Limits.ROW_TOKEN_LIMIT
+        && isAhead(row, parts.token(database.getId()), database)
+        && givenUp
+            .find(row.getEntity(), parts.valueToken(database.getId()))
+            .filter(it -> hasNoNote || !it.getDatesData())
+            .isPresent();
   }
 
   /** A database that gives no values back has had a part only if its fence has a token. */

@@ -139,7 +139,10 @@ final class Controls {
 
   private boolean ownsEntityOf(QueueControl control) {
     return Streams.concat(
-            Stream.of(control.getGiveUp().getEntity(), control.getLetBy().getEntity(), control.getRetryEntity()),
+            Stream.of(
+                control.getGiveUp().getEntity(),
+                control.getLetBy().getEntity(),
+                control.getRetryEntity()),
             control.getLossesList().stream().map(Loss::getEntity),
             control.getResumptionsList().stream().map(Resumption::getEntity),
             control.getDecisionsList().stream().map(Decision::getEntity))
@@ -176,6 +179,7 @@ final class Controls {
                 wish.toBuilder()
                     .setUnsure(chain.getReason() == ParkedChain.Reason.UNDECIDED)
                     .setAtMs(nowMillis)
+                    .setDatesData(true)
                     .setMessage(chain.getMessage()))
         .map(it -> it.setKeepsRow(queue.meetsRow(wish.getEntity(), wish.getToken())))
         .map(it -> it.setNotesLoss(context.proposals().mayLog(Formats.WAITING)))
@@ -204,7 +208,8 @@ final class Controls {
             .backlog()
             .parkedChain(wish.getEntity())
             .map(Controls::describe)
-            .orElse("that entity is not parked. If it is HOLDING, first run `fencepost database let-by`");
+            .orElse(
+                "that entity is not parked. If it is HOLDING, first run `fencepost database let-by`");
     return refusal(
         Code.INVALID,
         "Nothing was given up: %s. See `fencepost database parked %s`."

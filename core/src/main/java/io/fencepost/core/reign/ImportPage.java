@@ -67,6 +67,7 @@ final class ImportPage {
 
   void begin() {
     moveBookmark(request.getBookmark());
+    adopter.heedChoices(request);
     for (String entity : request.getEntitiesList()) {
       Optional<String> problem = RequestCheck.problemWithKey(entity);
       if (problem.isPresent()) {

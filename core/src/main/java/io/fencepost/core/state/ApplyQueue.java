@@ -2,8 +2,6 @@ package io.fencepost.core.state;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.Map;
-import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BacklogEntryId;
@@ -22,7 +20,9 @@ import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;

@@ -31,7 +31,10 @@ public final class EarlierOffers {
 
   /** Whether it is an operator's word on them, whose reach the leader must fill in. */
   public static boolean areJudgedBy(QueueControl control) {
-    return control.getFenceWentBack() || control.getDataWentBack() || control.getTokensWentBack() || control.getRunUndecided();
+    return control.getFenceWentBack()
+        || control.getDataWentBack()
+        || control.getTokensWentBack()
+        || control.getRunUndecided();
   }
 
   /** For a leader: no queued update has a higher token, and all later ones will. */
@@ -76,6 +79,7 @@ public final class EarlierOffers {
                     : "the cluster before its override")
             .setReason("The database has its token, and no sign that its data came too.")
             .setNotesLoss(true)
+            .setDatesData(true)
             .setUnsure(!fenceTells || answer.getDataToken() != update.previous()));
   }
 

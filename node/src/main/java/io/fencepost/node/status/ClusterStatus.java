@@ -190,7 +190,13 @@ public record ClusterStatus(
    *
    * @param holds a few other entities whose updates wait
    */
-  public record HoldingUpdate(String entity, long token, long databaseToken, long forMs, String message, List<String> holds) {
+  public record HoldingUpdate(
+      String entity,
+      long token,
+      long databaseToken,
+      long forMs,
+      String message,
+      List<String> holds) {
     /** What it holds back, to end a sentence. */
     public String whatWaits() {
       String examples = holds.isEmpty() ? "" : ", such as those of " + String.join(", ", holds);

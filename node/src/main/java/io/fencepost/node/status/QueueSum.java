@@ -1,7 +1,7 @@
 package io.fencepost.node.status;
 
-import io.fencepost.protocol.HoldingUpdate;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.protocol.HoldingUpdate;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueReport;
 import java.util.Comparator;
@@ -55,7 +55,15 @@ record QueueSum(List<QueueReport> queues) {
         .flatMap(queue -> queue.getHoldingUpdatesList().stream())
         .sorted(Comparator.comparingLong(HoldingUpdate::getForMs).reversed())
         .limit(PARKED_CHAINS)
-        .map(it -> new ClusterStatus.HoldingUpdate(it.getEntity(), it.getToken(), it.getDatabaseToken(), it.getForMs(), it.getMessage(), it.getHoldsList()))
+        .map(
+            it ->
+                new ClusterStatus.HoldingUpdate(
+                    it.getEntity(),
+                    it.getToken(),
+                    it.getDatabaseToken(),
+                    it.getForMs(),
+                    it.getMessage(),
+                    it.getHoldsList()))
         .toList();
   }
 

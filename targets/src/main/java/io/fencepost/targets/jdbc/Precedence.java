@@ -72,7 +72,11 @@ final class Precedence {
   /** Where order matters, a write that has failed keeps its place, like one that is locked. */
   static List<Answer> withoutFailures(List<Answer> answers) {
     return answers.stream()
-        .map(it -> it.getVerdict() == Answer.Verdict.FAILED ? it.toBuilder().clearVerdict().setWaits(true).build() : it)
+        .map(
+            it ->
+                it.getVerdict() == Answer.Verdict.FAILED
+                    ? it.toBuilder().clearVerdict().setWaits(true).build()
+                    : it)
         .toList();
   }
 

@@ -111,7 +111,9 @@ class PrecedenceTest extends OnEachServer {
 
     assertThat(answers).map(Answer::getWaits).containsExactly(true, true, false);
     assertThat(answers).map(it -> it.getMessage().isEmpty()).containsExactly(false, true, true);
-    assertThat(answers).map(Answer::getVerdict).containsExactly(VERDICT_UNSPECIFIED, VERDICT_UNSPECIFIED, STALE);
+    assertThat(answers)
+        .map(Answer::getVerdict)
+        .containsExactly(VERDICT_UNSPECIFIED, VERDICT_UNSPECIFIED, STALE);
     assertThat(server.query("SELECT id FROM stays")).containsExactly("z");
     assertThat(verdicts(target, batch.get(1))).as("once it is let by").containsExactly(APPLIED);
   }
