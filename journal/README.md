@@ -10,6 +10,8 @@ that it is arithmetic or somebody else's.
 | [Fencing tokens](fencing-tokens.md) | Rising tokens are not enough: the grant carries the record, and only a saved commit frees the lock |
 | [Asynchronous apply](asynchronous-apply.md) | A durable queue for each database, and writes that name their predecessor |
 | [The engine](engine.md) | SOFAJRaft, of four libraries. The favourite gave stale reads |
+| [One engine](one-engine.md) | SOFAJRaft is deleted without a gate. The upgrade stops all nodes, and a failed start leaves the folder to the earlier version |
+| [One queue of tests](test-queue.md) | Each class runs on cores of its own, longest first |
 | [A Raft of our own](own-raft.md) | Pure consensus with the guard as a state of it, one log with one sync, and the eight bugs that seeds and scenes found before any node ran it |
 | [The new engine's network](transport.md) | One beat with receipts proves both directions of every connection. Heirs stand in the charter's order, so a lost node's shards spread evenly |
 | [The one log's files, and the conversion](conversion.md) | One note tells a restart from an old copy. An old folder is converted behind its stamp, and survives a power cut at any point |

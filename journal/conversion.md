@@ -36,7 +36,7 @@ Putting the note of the log's end into the next batch would write about half as 
 
 | decision | why, and what lost |
 | --- | --- |
-| **The stamp changes first** | The plan was to change it last. A power cut just before that would let an earlier version go on in the old files of all nodes, and the next upgrade would find the stale new log |
+| **The stamp changes before the new log counts** | The plan was to change it last. A power cut just before that would let an earlier version go on in the old files of all nodes, and the next upgrade would find the stale new log. For a while it changed first of all, [which was too soon](one-engine.md#the-upgrade) |
 | **The old files go before any replica opens** | The plan kept them until the replica had reached its floor. They hold nothing that the new log lacks, and a folder with both can then be refused as a mixture |
 | **A snapshot's members are dated to its last entry** | SOFAJRaft does not store which entry brought them in. Replicas then settle the same members at different indexes, and each of those is true |
 | **A founder with an empty log gets an entry of term 0 that names the voters** | A blank founding snapshot counts as committed, and would contradict the first entry of a peer that had heard a leader |
