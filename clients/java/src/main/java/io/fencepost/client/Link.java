@@ -31,6 +31,7 @@ final class Link {
   private final Way direct = new Way();
   private final Way detour = new Way();
   private final Map<Long, Consumer<Response>> unanswered = new HashMap<>();
+  private final Restraint restraint;
   private final Backoff backoff = new Backoff();
   private final Timers.Timer reconnection;
   private final Timers.Timer silenceCheck;
@@ -47,6 +48,7 @@ final class Link {
     this.transport = transport;
     this.timers = timers;
     this.router = router;
+    restraint = new Restraint(timers);
     triedNanos = timers.nanos();
     silencedNanos = triedNanos - 2 * SHUN_NANOS;
     reconnection = timers.create(this::connect);
@@ -79,6 +81,10 @@ final class Link {
   /** Whether the node has shown, on the present stream, that it is of the right cluster. */
   boolean isUp() {
     return inUse != null;
+  }
+
+  Restraint restraint() {
+    return restraint;
   }
 
   /** Why the link is not up. */

@@ -49,9 +49,10 @@ final class RetryingRequest {
   private boolean inDoubt;
   private boolean ended;
   private @Nullable LongSupplier remainingNanos;
+  private boolean wasHeld;
   private long heldSinceNanos;
   private @Nullable Pause pause;
-  private @Nullable Throttle refusedWaits;
+  private @Nullable Throttle throttle;
   private @Nullable Failure lastFailure;
 
   private record Pause(Backoff backoff, Timers.Timer timer) {}
@@ -104,9 +105,33 @@ final class RetryingRequest {
     return remainingNanos != null;
   }
 
+  /** A write in doubt does not, since its caller needs it settled. */
+  boolean waitsForRoom() {
+    return isNewWork() && !inDoubt;
+  }
+
+  List<String> waitsFor() {
+    return waitsFor;
+  }
+
+  /** Its time counts from the first hold, however often it is refused and held again. */
   void heldBack() {
     lastFailure = HELD_BACK;
-    heldSinceNanos = router.timers().nanos();
+    if (!wasHeld) {
+      wasHeld = true;
+      heldSinceNanos = router.timers().nanos();
+    }
+  }
+
+  void waitIn(Throttle throttle) {
+    this.throttle = throttle;
+  }
+
+  void leaveThrottle() {
+    if (throttle != null) {
+      throttle.remove(this);
+      throttle = null;
+    }
   }
 
   /**
@@ -199,6 +224,7 @@ final class RetryingRequest {
       return;
     }
     copyLink = null;
+    wasHeld = false;
     inDoubt |= isWrite();
     link.redirect(
         copyId,
@@ -218,14 +244,13 @@ final class RetryingRequest {
 
   private void answered(Link link, Response response) {
     copyLink = null;
-    route().answered(this, response);
+    // What it has spent at a node that had room for it was no hold.
+    wasHeld &= response.getFailure().getOverloaded();
+    route().answered(link, this, response);
     if (response.hasFailure()) {
       failed(link, response.getFailure());
     } else {
       ended = true;
-      if (refusedWaits != null) {
-        refusedWaits.served();
-      }
       onSuccess.accept(response);
     }
   }
@@ -248,10 +273,10 @@ final class RetryingRequest {
         findLeader(link, failure);
       }
       case BUSY -> {
-        if (failure.getOverloaded() && isNewWork()) {
+        if (failure.getOverloaded() && waitsForRoom()) {
           dispatch();
-        } else if (!waitsFor.isEmpty()) {
-          joinRefusedWaits(failure);
+        } else if (waitsForRoom() && !mayRepeatAlone(link)) {
+          link.restraint().repeatWithinBudget(this);
         } else {
           retryLater();
         }
@@ -279,12 +304,8 @@ final class RetryingRequest {
     dispatch();
   }
 
-  private void joinRefusedWaits(Failure why) {
-    refusedWaits = route().refusedWaitsFor(waitsFor);
-    refusedWaits.refused();
-    refusedWaits.pass(this);
-    // Being held back, it would otherwise blame an overload.
-    lastFailure = why;
+  private boolean mayRepeatAlone(Link link) {
+    return waitsFor.isEmpty() && (pause == null || link.restraint().quickRepeats.tryTake());
   }
 
   /** The trouble may be this entity's alone, so the rest of the shard does not wait with it. */
@@ -309,9 +330,7 @@ final class RetryingRequest {
     if (pause != null) {
       pause.timer().cancel();
     }
-    if (refusedWaits != null) {
-      refusedWaits.remove(this);
-    }
+    leaveThrottle();
     if (route == null) {
       router.stopAwaitingMap(this);
     } else {
@@ -323,7 +342,7 @@ final class RetryingRequest {
     return kind == Request.OperationCase.COMMIT || kind == Request.OperationCase.PATCH;
   }
 
-  private Route route() {
+  Route route() {
     return Objects.requireNonNull(route);
   }
 }

@@ -4,11 +4,9 @@ import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -32,8 +30,6 @@ final class Route {
   private final Set<Link> beingProbed = new HashSet<>();
   private final Backoff backoff = new Backoff();
   private final Timers.Timer nextProbe;
-  private final Throttle throttle;
-  private final Map<List<String>, Throttle> refusedWaits = new HashMap<>();
   private final Pacer pacer;
   private final TransitWatch transit;
   private @Nullable Link leader;
@@ -51,7 +47,6 @@ final class Route {
     nextProbe = router.timers().create(this::probe);
     pacer = new Pacer(router.timers(), this::sendToLeader);
     transit = new TransitWatch(router.timers(), pacer);
-    throttle = new Throttle(router.timers(), RetryingRequest::refuseIfTooLate, pacer::pass);
   }
 
   /** The route to a shard that was split off this one. It starts on the same nodes and clock. */
@@ -73,7 +68,7 @@ final class Route {
       call.belongTo(child);
     }
     for (RetryingRequest call :
-        Stream.of(waiting, throttle.held(), pacer.held())
+        Stream.of(waiting, heldAt(leader), pacer.held())
             .flatMap(Collection::stream)
             .filter(passed)
             .toList()) {
@@ -83,18 +78,16 @@ final class Route {
   }
 
   void send(RetryingRequest call) {
-    if (call.isNewWork() && hasLeader()) {
-      throttle.pass(call);
+    if (call.isNewWork() && leader != null && hasLeader()) {
+      leader.restraint().pass(call);
     } else {
       sendToLeader(call);
     }
   }
 
-  /** An outage turns thousands of waits away. A few of them then ask again on behalf of all. */
-  Throttle refusedWaitsFor(List<String> databases) {
-    return refusedWaits.computeIfAbsent(
-        List.copyOf(databases),
-        it -> new Throttle(router.timers(), call -> false, RetryingRequest::dispatch));
+  /** The leader has room for the call, but the network may not. */
+  void pace(RetryingRequest call) {
+    pacer.pass(call);
   }
 
   private boolean hasLeader() {
@@ -123,7 +116,7 @@ final class Route {
   void remove(RetryingRequest call) {
     if (!atLeader.remove(call)) {
       waiting.remove(call);
-      throttle.remove(call);
+      call.leaveThrottle();
       pacer.remove(call);
     }
   }
@@ -132,7 +125,7 @@ final class Route {
     return transit.wouldJudge(sentNanos);
   }
 
-  void answered(RetryingRequest call, Response response) {
+  void answered(Link from, RetryingRequest call, Response response) {
     atLeader.remove(call);
     if (response.hasMicrosAtNode()) {
       transit.answered(
@@ -147,9 +140,9 @@ final class Route {
       clock.set(response.getLogTimeMs());
     }
     if (response.getFailure().getOverloaded()) {
-      throttle.refused();
+      from.restraint().overloaded(this);
     } else if (call.isNewWork() && !response.hasFailure()) {
-      throttle.served();
+      from.restraint().served(call);
     }
   }
 
@@ -200,6 +193,7 @@ final class Route {
     if (link.equals(leader)) {
       trusted = false;
       resendAll();
+      takeBackFrom(link);
     }
   }
 
@@ -214,15 +208,15 @@ final class Route {
   }
 
   private void follow(@Nullable Link link) {
-    boolean moved = !Objects.equals(link, leader);
+    Link former = leader;
     leader = link;
     trusted = true;
-    if (moved) {
+    if (!Objects.equals(link, former)) {
       // The old leader may be frozen or cut off, and never answer.
       resendAll();
       transit.forget();
       pacer.lift();
-      throttle.lift();
+      takeBackFrom(former);
     }
     flush();
   }
@@ -234,6 +228,18 @@ final class Route {
     calls.forEach(RetryingRequest::dispatch);
   }
 
+  /** How that node fares no longer matters to the calls that were held back from it. */
+  private void takeBackFrom(@Nullable Link link) {
+    for (RetryingRequest call : heldAt(link)) {
+      call.leaveThrottle();
+      call.dispatch();
+    }
+  }
+
+  private List<RetryingRequest> heldAt(@Nullable Link link) {
+    return link == null ? List.of() : link.restraint().heldFor(this);
+  }
+
   private void probe() {
     if (waiting.isEmpty()) {
       return;
@@ -242,6 +248,7 @@ final class Route {
     Link link = nextToProbe();
     if (link != null) {
       beingProbed.add(link);
+      link.restraint().probes.take();
       long termAsked = term;
       RetryingRequest first = waiting.iterator().next();
       link.ask(
@@ -252,7 +259,7 @@ final class Route {
 
   /** The claimant every other time, and in between all the nodes in turn. */
   private @Nullable Link nextToProbe() {
-    Predicate<Link> free = link -> link.isUp() && !beingProbed.contains(link);
+    Predicate<Link> free = link -> link.isUp() && !beingProbed.contains(link) && link.restraint().probes.isLeft();
     Link claimed = router.members().linkTo(claimant);
     probedClaimantLast = !probedClaimantLast && claimed != null && free.test(claimed);
     return probedClaimantLast ? claimed : router.members().next(free);
@@ -260,7 +267,8 @@ final class Route {
 
   private void probed(Link link, long termAsked, long hash, Response response) {
     beingProbed.remove(link);
-    if (response.hasFailure()) {
+    // Only a leader says that it is overloaded, and might say so to many a probe.
+    if (response.hasFailure() && !response.getFailure().getOverloaded()) {
       router.heard(link, response.getFailure().getLeader());
       Link claimed = router.members().linkTo(claimant);
       if (!claimant.isEmpty() && claimed == null) {

@@ -6,10 +6,13 @@ import static io.fencepost.protocol.Request.OperationCase.READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +100,132 @@ class ThrottleTest extends ScriptedCluster {
     loop.advance(Duration.ofMillis(100));
 
     assertUnknown(patch);
+  }
+
+  @Test
+  void aWriteInDoubtIsSettledAheadOfAllThatIsHeldBack() {
+    CompletableFuture<?> patch = client.patchAsync(PATIENT, visit());
+    first.expect(PATCH);
+    second.announceLeading(2);
+    Request copy = second.expect(PATCH);
+    read();
+    second.takeAll().forEach(second::refuseAsOverloaded);
+    second.refuseAsOverloaded(copy);
+
+    loop.advance(Duration.ofMillis(20));
+
+    second.refuseForGood(second.expect(PATCH), Code.PRECONDITION_FAILED);
+    assertRefused(patch, Code.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void aNodeThatRefusesAllIsAskedSeldomHoweverManyShardsItLeads() {
+    splitInto(8);
+    overload();
+
+    assertThat(answerFor(10, first::refuseAsOverloaded)).isBetween(3, 15);
+  }
+
+  @Test
+  void aShardWithRoomIsNotHeldBackWithItsNeighbour() {
+    splitInto(2);
+    read();
+    Predicate<Request> isHot = read -> KeyHash.of(read.getEntity()) < KeyHash.SPACE / 2;
+    List<Request> sent = first.takeAll();
+    sent.stream().filter(isHot).forEach(first::refuseAsOverloaded);
+
+    read();
+
+    assertThat(first.takeAll()).hasSameSizeAs(sent.stream().filter(isHot.negate()).toList());
+  }
+
+  @Test
+  void otherRefusalsShareOneBudgetAndAreAllServedOnceThereIsRoom() {
+    List<CompletableFuture<EntityRecord>> reads = read();
+
+    assertThat(answerFor(10, read -> first.failCopy(read, Code.BUSY))).isLessThan(2 * CALLS + 65);
+
+    answerFor(2, first::read);
+    assertThat(reads).allMatch(read -> read.isDone() && read.join().version() == 0);
+  }
+
+  @Test
+  void aCallThatIsRefusedAgainKeepsTheTimeOfItsFirstHold() {
+    CompletableFuture<?> read = client.getAsync(PATIENT);
+
+    answerFor(19, first::refuseAsOverloaded);
+
+    assertRefused(read, Code.BUSY);
+  }
+
+  @Test
+  void aLongWaitForALockCountsAsNoHoldAfterAnElection() {
+    client.updateAsync(PATIENT, ScriptedCluster::noteVersion);
+    first.refuseAsOverloaded(first.expect(LOCK));
+    loop.advance(Duration.ofSeconds(20));
+    first.expect(LOCK);
+    second.announceLeading(2);
+
+    second.refuseAsOverloaded(second.expect(LOCK));
+    loop.advance(LONGEST_BACKOFF);
+
+    second.expect(LOCK);
+  }
+
+  @Test
+  void onceSomeCallsAreLostTheNewestGoFirst() {
+    client.getAsync("open");
+    Request open = first.expect(READ);
+    client.getAsync("lost", within(100));
+    first.refuseAsOverloaded(first.expect(READ));
+    client.getAsync("old");
+    client.getAsync("new");
+    loop.advance(Duration.ofMillis(90));
+
+    first.read(open);
+
+    assertThat(first.expect(READ).getEntity()).isEqualTo("new");
+  }
+
+  @Test
+  void shardsWithoutALeaderShareTheirProbes() {
+    splitInto(24);
+    read();
+
+    int requests = answerFor(10, read -> first.failCopy(read, Code.NO_QUORUM));
+
+    assertThat(requests).isLessThan(CALLS + 30);
+  }
+
+  @Test
+  void aLeaderThatRefusesAProbeAsOverloadedHasShownThatItLeads() {
+    client.patchAsync(PATIENT, visit());
+    first.failCopy(first.expect(PATCH), Code.NO_QUORUM);
+    loop.advance(Duration.ofMillis(20));
+
+    first.refuseAsOverloaded(first.expect(READ));
+
+    first.expect(PATCH);
+  }
+
+  /** Returns how many requests the first node got. */
+  private int answerFor(int seconds, Consumer<Request> answer) {
+    int count = 0;
+    for (int millis = 0; millis < 1_000 * seconds; millis += 10) {
+      List<Request> requests = first.takeAll();
+      requests.forEach(answer);
+      count += requests.size();
+      loop.advance(Duration.ofMillis(10));
+    }
+    return count;
+  }
+
+  private void splitInto(int shards) {
+    loop.runDueTasks();
+    for (int i = 1; i < shards; i++) {
+      first.announce(
+          first.leading(1).toBuilder().setShard(1 + i).setFrom(KeyHash.SPACE / shards * i).build());
+    }
   }
 
   private void overload() {
