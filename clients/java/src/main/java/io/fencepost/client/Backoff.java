@@ -8,11 +8,20 @@ final class Backoff {
   private static final long FIRST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  private final long longestNanos;
   private long ceilingNanos = FIRST_NANOS;
+
+  Backoff() {
+    this(LONGEST_NANOS);
+  }
+
+  Backoff(long longestNanos) {
+    this.longestNanos = longestNanos;
+  }
 
   long nextNanos() {
     long pause = ThreadLocalRandom.current().nextLong(ceilingNanos / 2, ceilingNanos);
-    ceilingNanos = Math.min(2 * ceilingNanos, LONGEST_NANOS);
+    ceilingNanos = Math.min(2 * ceilingNanos, longestNanos);
     return pause;
   }
 

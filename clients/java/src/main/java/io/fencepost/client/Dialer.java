@@ -44,11 +44,11 @@ final class Dialer {
     return dialer.connected;
   }
 
-  static SslHandler cipherFor(String address, Tls tls) {
+  static SslHandler cipherFor(String address, Tls tls, int patience) {
     int colon = address.lastIndexOf(':');
     int port = Integer.parseInt(address.substring(colon + 1));
     SslHandler cipher = new SslHandler(tls.clientEngine(address.substring(0, colon), port));
-    cipher.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
+    cipher.setHandshakeTimeoutMillis((long) patience * HANDSHAKE_MILLIS);
     // A connection that is given up must not go on sending stale requests.
     cipher.setCloseNotifyFlushTimeoutMillis(1);
     return cipher;

@@ -7,6 +7,7 @@ import io.fencepost.protocol.Response;
 import io.fencepost.protocol.wire.RequestForms;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stream to one node: opens it, reopens it, and matches answers to requests. If the node cannot
  * be reached, the stream may take a detour through another, until a direct one works again.
+ *
+ * <p>A node may be slow to greet because all its clients are dialling it. So each attempt that
+ * fails makes the next one later and more patient. No call waits on a stream that is not greeted.
  */
 final class Link {
   /** A node that has died is no longer said to lead by then, so no detour is tried in vain. */
@@ -24,6 +28,13 @@ final class Link {
   /** A way that loses only large packets answers each greeting, and then falls silent again. */
   private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  private static final long LONGEST_REDIAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** All clients hear of a new leader at once. */
+  private static final long HASTENED_WITHIN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final int MOST_PATIENCE = 4;
+
   private final String address;
   private final Transport transport;
   private final Timers timers;
@@ -32,7 +43,7 @@ final class Link {
   private final Way detour = new Way();
   private final Map<Long, Consumer<Response>> unanswered = new HashMap<>();
   private final Restraint restraint;
-  private final Backoff backoff = new Backoff();
+  private final Backoff backoff = new Backoff(LONGEST_REDIAL_NANOS);
   private final Timers.Timer reconnection;
   private final Timers.Timer silenceCheck;
   private @Nullable Way inUse;
@@ -65,6 +76,12 @@ final class Link {
     }
   }
 
+  /** The node has just been elected, so it lives, and calls would wait for the next attempt. */
+  void hasten() {
+    reconnection.advanceTo(
+        timers.nanos() + ThreadLocalRandom.current().nextLong(HASTENED_WITHIN_NANOS));
+  }
+
   /**
    * That other node says that this one, which has that name, leads a shard for which calls wait.
    */
@@ -72,7 +89,7 @@ final class Link {
     if (!isUp()
         && detour.stream == null
         && other.direct.isInUse()
-        && timers.nanos() - triedNanos >= DETOUR_AFTER_NANOS) {
+        && timers.nanos() - triedNanos >= detour.patience * DETOUR_AFTER_NANOS) {
       triedNanos = timers.nanos();
       detour.open(other.address, name);
     }
@@ -154,6 +171,7 @@ final class Link {
   /** One connection to the node. */
   private final class Way implements Transport.Listener {
     private Transport.@Nullable Stream stream;
+    private int patience = 1;
 
     /** It is opened before the map is asked for, so that no change of leader falls between. */
     void open(String to, @Nullable String beyond) {
@@ -173,6 +191,11 @@ final class Link {
     }
 
     @Override
+    public int patience() {
+      return patience;
+    }
+
+    @Override
     public void described(ClusterMap map) {
       String objection = router.members().objectionTo(map);
       if (objection != null) {
@@ -183,7 +206,9 @@ final class Link {
         if (equals(direct)) {
           backoff.reset();
           detour.end();
+          detour.patience = 1;
         }
+        patience = 1;
         inUse = this;
         router.connected(Link.this, map);
       }
@@ -207,6 +232,9 @@ final class Link {
 
     @Override
     public void broken(String reason) {
+      if (!isInUse()) {
+        patience = Math.min(2 * patience, MOST_PATIENCE);
+      }
       if (equals(direct)) {
         trouble = reason;
         if (isInUse() && reason.equals(Transport.SILENT)) {

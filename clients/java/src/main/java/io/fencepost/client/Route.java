@@ -177,6 +177,8 @@ final class Route {
       follow(link);
       if (link == null) {
         router.members().fetchFrom(teller);
+      } else {
+        link.hasten();
       }
     }
   }

@@ -22,6 +22,7 @@ final class SilenceWatch {
   private boolean watching;
   private boolean heardSinceCheck;
   private int silentChecks;
+  private int patience = 1;
 
   SilenceWatch(Loop loop, BooleanSupplier answersOwed, Runnable ping, Runnable giveUp) {
     this.loop = loop;
@@ -40,6 +41,11 @@ final class SilenceWatch {
     }
   }
 
+  /** Stretches the silence that is allowed by that factor. */
+  void setPatience(int times) {
+    patience = times;
+  }
+
   void heard() {
     heardSinceCheck = true;
   }
@@ -49,7 +55,7 @@ final class SilenceWatch {
     heardSinceCheck = false;
     if (!answersOwed.getAsBoolean()) {
       watching = false;
-    } else if (silentChecks == SILENT_CHECKS) {
+    } else if (silentChecks >= patience * SILENT_CHECKS) {
       giveUp.run();
     } else {
       loop.schedule(CHECK_NANOS, this::check);

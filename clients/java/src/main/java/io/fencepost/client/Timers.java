@@ -88,6 +88,13 @@ final class Timers {
       wakeBy(dueNanos);
     }
 
+    /** Only if it is set for later. */
+    void advanceTo(long soonerNanos) {
+      if (set && soonerNanos < dueNanos) {
+        setAt(soonerNanos);
+      }
+    }
+
     boolean isSet() {
       return set;
     }

@@ -30,6 +30,9 @@ interface Transport {
   }
 
   interface Listener {
+    /** How many times longer than usual the stream may be silent before its first answer. */
+    int patience();
+
     /** Also unasked, when the cluster's members have changed. */
     void described(ClusterMap map);
 

@@ -62,6 +62,7 @@ final class WireStream extends SimpleChannelInboundHandler<ByteBuf>
             () -> !closed && (describing || answersOwed > 0),
             () -> queue(Frame.empty(Frame.PING)),
             () -> broken(Transport.SILENT));
+    silence.setPatience(listener.patience());
     if (beyond != null) {
       queue(Frame.detour(beyond));
     }
@@ -120,6 +121,7 @@ final class WireStream extends SimpleChannelInboundHandler<ByteBuf>
       }
       case Frame.MAP -> {
         describing = false;
+        silence.setPatience(1);
         listener.described(body.as(ClusterMap.getDefaultInstance()));
       }
       case Frame.PING -> queue(Frame.empty(Frame.PONG));
@@ -146,7 +148,7 @@ final class WireStream extends SimpleChannelInboundHandler<ByteBuf>
     } else if (closed) {
       connected.close();
     } else if (tls.isPresent()) {
-      SslHandler cipher = Dialer.cipherFor(address, tls.get());
+      SslHandler cipher = Dialer.cipherFor(address, tls.get(), listener.patience());
       cipher
           .handshakeFuture()
           .addListener(done -> loop.execute(() -> shookHands(connected, done.cause())));

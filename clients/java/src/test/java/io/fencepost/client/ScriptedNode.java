@@ -90,6 +90,10 @@ final class ScriptedNode implements Transport.Stream {
     return listener != null;
   }
 
+  int patienceWithGreeting() {
+    return Objects.requireNonNull(listener).patience();
+  }
+
   private ClusterMap briefMap() {
     return map.toBuilder()
         .clearCharter()

@@ -26,6 +26,17 @@ class SilenceWatchTest {
   }
 
   @Test
+  void patienceStretchesTheSilence() {
+    watch.setPatience(4);
+    watch.start();
+    loop.advance(Duration.ofSeconds(6));
+    assertThat(gaveUp).isFalse();
+
+    loop.advance(Duration.ofSeconds(1));
+    assertThat(gaveUp).isTrue();
+  }
+
+  @Test
   void aLongWaitForALockGoesOnWhileTheNodeAnswersPings() {
     watch.start();
     for (int answered = 0; answered < 100; answered++) {

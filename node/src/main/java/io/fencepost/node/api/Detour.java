@@ -14,6 +14,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class Detour extends SimpleChannelInboundHandler<ByteBuf> {
 
   private @Nullable Channel member;
   private boolean dialling;
+  private final CompletableFuture<Boolean> answered = new CompletableFuture<>();
 
   /** Closing takes time, and what follows dropped bytes could pass for another protocol. */
   private boolean hasGap;
@@ -104,7 +106,18 @@ final class Detour extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void dial(String name, InetSocketAddress address) {
+    if (!detours.tryAwait(name)) {
+      refuse(Admission.BUSY);
+      return;
+    }
+    answered.thenRun(() -> detours.stopAwaiting(name));
+    client.closeFuture().addListener(closed -> answered.complete(false));
     ChannelFuture connecting = detours.dial(address, client, new Answers(name));
+    if (connecting.cause() != null) {
+      // Without a file to spare there is not even a channel to close.
+      client.close();
+      return;
+    }
     Channel far = connecting.channel();
     client.closeFuture().addListener(closed -> far.close());
     connecting.addListener(
@@ -150,7 +163,6 @@ final class Detour extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final class Answers extends SimpleChannelInboundHandler<ByteBuf> {
     private final String name;
-    private boolean counted;
 
     Answers(String name) {
       super(ByteBuf.class);
@@ -159,8 +171,7 @@ final class Detour extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-      if (!counted) {
-        counted = true;
+      if (answered.complete(true)) {
         detours.inUse.add(name);
         client.closeFuture().addListener(closed -> detours.inUse.remove(name));
       }

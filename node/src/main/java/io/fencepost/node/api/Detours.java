@@ -33,9 +33,13 @@ final class Detours {
   /** A client that lives answers the other node's pings. */
   private static final int SILENT_PINGS = 4;
 
+  /** A member that is slow to greet must not be dialled by all its clients twice over. */
+  static final int MOST_UNANSWERED = 128;
+
   final Admission admission;
   final Multiset<String> inUse = ConcurrentHashMultiset.create();
 
+  private final Multiset<String> unanswered = ConcurrentHashMultiset.create();
   private final Supplier<Charter> charter;
   private final ConnectionPolicy policy;
 
@@ -51,6 +55,19 @@ final class Detours {
         .pipeline()
         .addLast(
             new ReadTimeoutHandler(silenceMillis, TimeUnit.MILLISECONDS), new Detour(this, client));
+  }
+
+  /** If there is room for another detour that the member has yet to answer, it takes that. */
+  boolean tryAwait(String member) {
+    boolean hasRoom = unanswered.add(member, 1) < MOST_UNANSWERED;
+    if (!hasRoom) {
+      stopAwaiting(member);
+    }
+    return hasRoom;
+  }
+
+  void stopAwaiting(String member) {
+    unanswered.remove(member);
   }
 
   Map<String, Integer> counts() {

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -23,12 +24,16 @@ import org.slf4j.LoggerFactory;
 final class Exchanges {
   private static final Logger LOG = LoggerFactory.getLogger(Exchanges.class);
 
+  /** Connections that wait for their loop are not read, so nobody sees their clients hang up. */
+  private static final int MOST_ARRIVING = 2_048;
+
   private final Host host;
   private final Admission admission;
   private final long bufferBudgetBytes;
   private final Set<Exchange> streams = ConcurrentHashMap.newKeySet();
   private final AtomicLong heldBytes = new AtomicLong();
   private final AtomicInteger placed = new AtomicInteger();
+  private final Semaphore roomToArrive = new Semaphore(MOST_ARRIVING);
   private final LongAdder requests = new LongAdder();
 
   /** The budget is for unwritten responses and half-read requests, of all streams together. */
@@ -41,6 +46,10 @@ final class Exchanges {
   /** Where a new connection in plain frames is to live, unless it stays where it was accepted. */
   Optional<Loop> nextLoop() {
     return host.loops().map(all -> all.at(Math.floorMod(placed.getAndIncrement(), all.count())));
+  }
+
+  Semaphore roomToArrive() {
+    return roomToArrive;
   }
 
   Outbox newOutbox() {

@@ -67,7 +67,7 @@ final class Sniffer extends ChannelInboundHandlerAdapter {
         .addLast(
             exchanges
                 .nextLoop()
-                .<ChannelHandler>map(loop -> new Relocation(loop, wire))
+                .<ChannelHandler>map(loop -> new Relocation(loop, wire, exchanges.roomToArrive()))
                 .orElseGet(wire));
   }
 }

@@ -130,6 +130,30 @@ class DetoursTest {
   }
 
   @Test
+  void aMemberThatHasYetToAnswerManyDetoursIsNotDialledAgain() throws IOException {
+    for (int i = 0; i < Detours.MOST_UNANSWERED; i++) {
+      assertThat(detours.tryAwait("far")).isTrue();
+    }
+    assertThat(detours.tryAwait("other")).isTrue();
+    send(Frame.detour("far"), Frame.hello());
+    assertRefused();
+  }
+
+  @Test
+  void aDetourThatIsAnsweredMakesRoomForTheNext() throws IOException {
+    for (int i = 1; i < Detours.MOST_UNANSWERED; i++) {
+      detours.tryAwait("far");
+    }
+    send(Frame.detour("far"), Frame.hello());
+    try (Socket far = member.accept()) {
+      assertThat(detours.tryAwait("far")).isFalse();
+      far.getOutputStream().write(1);
+      assertThat(client.getInputStream().read()).isEqualTo(1);
+      assertThat(detours.tryAwait("far")).isTrue();
+    }
+  }
+
+  @Test
   void anAddressIsNoMembersName() throws IOException {
     send(Frame.detour(address), Frame.hello());
     assertRefused();

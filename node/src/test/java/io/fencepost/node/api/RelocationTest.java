@@ -15,6 +15,8 @@ import io.fencepost.protocol.wire.Frame;
 import io.fencepost.targets.AllowedHosts;
 import io.fencepost.targets.ConnectionPolicy;
 import io.fencepost.testbed.Authority;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -26,7 +28,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import javax.net.SocketFactory;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +72,19 @@ class RelocationTest {
         }
       }
       assertThat(servedOn).containsOnly(Optional.of(loops.at(0)), Optional.of(loops.at(1)));
+    }
+  }
+
+  @Test
+  void aConnectionIsClosedWhileTooManyWaitForTheirLoops() {
+    try (Loops loops = new Loops(1, new Watchdog())) {
+      Semaphore room = new Semaphore(0);
+      EmbeddedChannel channel = new EmbeddedChannel();
+
+      channel.pipeline().addLast(new Relocation(loops.at(0), ChannelDuplexHandler::new, room));
+
+      assertThat(channel.isOpen()).isFalse();
+      assertThat(room.availablePermits()).isZero();
     }
   }
 
