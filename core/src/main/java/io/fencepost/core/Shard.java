@@ -290,6 +290,11 @@ public final class Shard {
   }
 
   public void handle(Call call) {
+    handle(call, 0);
+  }
+
+  /** The same, for a request that has already waited so long at this node. */
+  public void handle(Call call, long waitedNanos) {
     if (reign == null) {
       refuse(call, Failures.NOT_LEADER);
     } else if (!KeyHash.contains(state.range(), KeyHash.of(call.entity()))) {
@@ -297,7 +302,7 @@ public final class Shard {
     } else if (reign.refusal().isPresent()) {
       refuse(call, reign.refusal().get());
     } else {
-      reign.handle(call);
+      reign.handle(call, waitedNanos);
     }
   }
 

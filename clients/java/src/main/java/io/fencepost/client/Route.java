@@ -261,7 +261,8 @@ final class Route {
 
   /** The claimant every other time, and in between all the nodes in turn. */
   private @Nullable Link nextToProbe() {
-    Predicate<Link> free = link -> link.isUp() && !beingProbed.contains(link) && link.restraint().probes.isLeft();
+    Predicate<Link> free =
+        link -> link.isUp() && !beingProbed.contains(link) && link.restraint().probes.isLeft();
     Link claimed = router.members().linkTo(claimant);
     probedClaimantLast = !probedClaimantLast && claimed != null && free.test(claimed);
     return probedClaimantLast ? claimed : router.members().next(free);

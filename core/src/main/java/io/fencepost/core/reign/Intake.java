@@ -56,6 +56,11 @@ final class Intake {
 
   /** Takes a lock, a patch or a read, or a cancel, which must not overtake its lock. */
   void offer(Call call) {
+    offer(call, 0);
+  }
+
+  /** The same, for one that has already waited so long on its way here. */
+  void offer(Call call, long waitedNanos) {
     if (queue.isEmpty() && mayBegin(call)) {
       allowed--;
       begin.accept(call);
@@ -67,7 +72,7 @@ final class Intake {
       if (queue.isEmpty()) {
         queueSinceNanos = nowNanos;
       }
-      queue.add(new Arrival(call, nowNanos));
+      queue.add(new Arrival(call, nowNanos - waitedNanos));
       waitingBytes += call.bytes();
     }
   }

@@ -174,7 +174,7 @@ public final class Reign {
     return unfit;
   }
 
-  public void handle(Call call) {
+  public void handle(Call call, long waitedNanos) {
     if (isDrill && !call.request().hasRead() && !call.request().hasCancel()) {
       call.fail(Restored.DRILL);
       return;
@@ -189,10 +189,10 @@ public final class Reign {
         if (imports.areUnderWay()) {
           imports.offer(call);
         } else {
-          intake.offer(call);
+          intake.offer(call, waitedNanos);
         }
       }
-      case AWAIT -> intake.offer(call);
+      case AWAIT -> intake.offer(call, waitedNanos);
       case COMMIT -> {
         if (imports.holdsBack(call)) {
           imports.offer(call);

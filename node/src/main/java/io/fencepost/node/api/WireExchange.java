@@ -1,5 +1,7 @@
 package io.fencepost.node.api;
 
+import io.fencepost.node.loop.Loop;
+import io.fencepost.node.loop.Reading;
 import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.DescribeRequest;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,11 +34,16 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
   private static final Logger LOG = LoggerFactory.getLogger(WireExchange.class);
   private static final long SIGN_OF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /** A client of which so much waits for the loop's time is not read from. */
+  private static final int MOST_POSTPONED_BYTES = 16 << 10;
+
   private final Exchanges exchanges;
   private final Channel channel;
   private final Exchange exchange;
   private final FrameReader frames = new FrameReader();
   private final Future<?> keepAlive;
+  private final @Nullable Reading reading = Loop.current().map(Loop::reading).orElse(null);
+  private int postponedBytes;
   private boolean greeted;
   private boolean heardSinceCheck;
   private boolean pinged;
@@ -67,15 +75,13 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     heardSinceCheck = true;
-    try {
-      frames.read(ByteBufUtil.getBytes(bytes), this);
-    } catch (FrameException refused) {
-      end(refused.failure());
-      return;
-    }
-    showLife();
-    if (!exchange.afterReading(frames.heldBytes())) {
-      channel.config().setAutoRead(false);
+    byte[] read = ByteBufUtil.getBytes(bytes);
+    if (reading == null || reading.hasTime()) {
+      handle(read);
+    } else {
+      postponedBytes += read.length;
+      reading.postpone(() -> handlePostponed(context, read));
+      afterReading();
     }
   }
 
@@ -144,6 +150,32 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public boolean carriesMaps() {
     return true;
+  }
+
+  private void handle(byte[] read) {
+    try {
+      frames.read(read, this);
+      afterReading();
+    } catch (FrameException refused) {
+      end(refused.failure());
+    }
+  }
+
+  private void handlePostponed(ChannelHandlerContext context, byte[] read) {
+    postponedBytes -= read.length;
+    try {
+      if (!exchange.isGone()) {
+        handle(read);
+      }
+    } catch (RuntimeException thrown) {
+      exceptionCaught(context, thrown);
+    }
+  }
+
+  private void afterReading() {
+    showLife();
+    boolean readsItsAnswers = exchange.afterReading(frames.heldBytes() + postponedBytes);
+    channel.config().setAutoRead(readsItsAnswers && postponedBytes < MOST_POSTPONED_BYTES);
   }
 
   private void greet(Hello hello) throws FrameException {

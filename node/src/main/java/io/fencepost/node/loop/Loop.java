@@ -53,6 +53,7 @@ public final class Loop implements Executor, Gauges.Worker {
   final Activity activity = new Activity();
   final CompletableFuture<Void> ended = new CompletableFuture<>();
 
+  private final Reading reading = new Reading(System::nanoTime);
   private final int index;
   private final Thread thread;
   private final ManualIoEventLoop netty;
@@ -116,6 +117,17 @@ public final class Loop implements Executor, Gauges.Worker {
   /** For code that is about to wait, which would stall every shard of a loop. */
   public static void checkMayBlock() {
     checkState(current().isEmpty(), "A loop must not wait.");
+  }
+
+  /** When the bytes that the calling thread is handling were read from their socket. */
+  public static long readNanos() {
+    long lateNanos =
+        Thread.currentThread() instanceof LoopThread own ? own.loop.reading.lateNanos() : 0;
+    return System.nanoTime() - lateNanos;
+  }
+
+  public Reading reading() {
+    return reading;
   }
 
   public int index() {
@@ -221,10 +233,12 @@ public final class Loop implements Executor, Gauges.Worker {
   }
 
   private void sleepAndRead() {
+    boolean mustNotSleep = wokenCount > 0 || reading.isBehind();
+    activity.begin();
+    reading.begin();
     long nowNanos = System.nanoTime();
     long sleepNanos =
-        wokenCount > 0 ? 0 : Math.min(timers.nanosToFirst(nowNanos), LONGEST_SLEEP_NANOS);
-    activity.begin();
+        mustNotSleep ? 0 : Math.min(timers.nanosToFirst(nowNanos), LONGEST_SLEEP_NANOS);
     if (sleepNanos > 0) {
       awakeNanos = nowNanos + sleepNanos;
       busyNanos = nowNanos + sleepNanos;
@@ -232,6 +246,7 @@ public final class Loop implements Executor, Gauges.Worker {
     } else {
       netty.runNow(NETTY_TASKS_NANOS);
     }
+    reading.end();
     rouseAddressees();
   }
 
