@@ -51,6 +51,7 @@ final class Attempt {
   private boolean inDoubt;
   private SideEffects sideEffects = SideEffects.ROW_BY_ROW;
   private Optional<Step> lastCheck = Optional.empty();
+  private Optional<WaitWatch> watch = Optional.empty();
   private Optional<Predicate<SQLException>> siftsOut = Optional.empty();
 
   Attempt(
@@ -74,6 +75,11 @@ final class Attempt {
   /** It runs after all that the department's code writes, and takes no round trip of its own. */
   void checkLast(Step check) {
     lastCheck = Optional.of(check);
+  }
+
+  /** It then commits only what that has no doubt about. */
+  void watchWith(WaitWatch waits) {
+    watch = Optional.of(waits);
   }
 
   /** It then commits nothing, and ends as {@link Sieve.Sifted}. */
@@ -145,6 +151,9 @@ final class Attempt {
       throw new Entangled(Entangled.By.VERSION);
     }
     begun = succession.passed();
+    if (watch.isPresent() && !begun.isEmpty()) {
+      watch.get().begin(connection);
+    }
     if (siftsOut.isPresent()) {
       throw new Sieve.Sifted(succession.sift(siftsOut.get()));
     }
@@ -168,6 +177,9 @@ final class Attempt {
       atomicity.requireBeforeCommit(connection);
     }
     Sql.flush(connection);
+    if (watch.isPresent()) {
+      watch.get().requireNoDoubt();
+    }
     inDoubt = !passed.isEmpty();
     repeatGuard.unanswered().committing(begun);
     strategy.fence().commit(connection);

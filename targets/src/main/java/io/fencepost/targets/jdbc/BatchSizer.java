@@ -18,6 +18,11 @@ final class BatchSizer {
     return writes;
   }
 
+  /** That many have taken too long. */
+  void shrink(int size, long nanos) {
+    writes = (int) Math.max(1, size * QUICK_NANOS / nanos);
+  }
+
   /** Learns from how long the transaction takes, whether or not it succeeds. */
   <T> T time(int size, DatabaseCalls.Work<T> transaction, Connection connection)
       throws SQLException {
@@ -27,7 +32,7 @@ final class BatchSizer {
     } finally {
       long nanos = System.nanoTime() - startNanos;
       if (nanos > SLOW_NANOS) {
-        writes = (int) Math.max(1, size * QUICK_NANOS / nanos);
+        shrink(size, nanos);
       } else if (nanos < QUICK_NANOS && size >= writes) {
         writes = Math.min(MAX_WRITES, size * 2);
       }

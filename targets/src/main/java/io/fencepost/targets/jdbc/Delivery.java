@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.math.IntMath;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.NotStamped;
+import java.math.RoundingMode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * some of its writes, each half is tried in a transaction of its own, until those writes stand
  * alone. Many such go through the {@link Sieve}. A failure that looks like an outage makes {@link
  * Suspects} of them instead. Writes that a key refuses get {@link SecondTries}, and those that are
- * {@link Entangled} are run further apart.
+ * {@link Entangled} are run further apart. Those that a {@link WaitWatch} doubts get {@link Probes}.
  *
  * <p>A batch in the order of commits takes effect in that order. A write that is locked or failing
  * keeps its {@link Precedence}, until it passes or is refused.
@@ -51,6 +53,15 @@ final class Delivery {
 
   /** Live updates may be waiting for the same connection, or for one of the same entities. */
   private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Nothing that is known to be slow is begun, if it would end later than this. */
+  private static final long LATEST_END_NANOS = PATIENCE_NANOS * 9 / 5;
+
+  /** Each division of a piece that raised doubt may cost a whole wait, so there must be few. */
+  private static final int PARTS_OF_DOUBTED = 8;
+
+  private static final String OUTLASTS_WAIT =
+      "It took as long as a wait for a lock, so a procedure or trigger may have met one.";
 
   private static final long LOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(Dialect.LOCK_WAIT_SECONDS);
   private static final long LOCK_POLL_NANOS = 20_000_000;
@@ -111,6 +122,7 @@ final class Delivery {
   private final SecondTries secondTries;
   private final Precedence precedence;
   private final Sieve sieve;
+  private final Probes probes;
   private final boolean inOrder;
 
   /** Null until the first connection. */
@@ -157,6 +169,7 @@ final class Delivery {
       holdThoseThatRest();
     }
     waitsForLocks = shared.lockWaits().shouldWait();
+    probes = new Probes(shared.lockWaits().shouldProbe());
     beginTurn();
   }
 
@@ -186,9 +199,6 @@ final class Delivery {
         furtherTurn(ties).ifPresent(turns::add);
       }
       beginTurn();
-    }
-    if (!waitsForLocks) {
-      dialect.waitForLocks(connection, true);
     }
     // A courier heeds no verdict beside this. So if there are some, its next batch is told.
     List<Answer> given = keepingPlaces(answers.all());
@@ -340,11 +350,15 @@ final class Delivery {
         && shared.suspects().isOnLastTry(writes.get(0), inOrder)) {
       onLastTry = piece.get(0);
     }
+    WaitWatch watch = watchFor(piece, onlySifts);
+    if (!isRehearsing) {
+      attempt.watchWith(watch);
+    }
     long sentNanos = System.nanoTime();
     try {
       Restores.isolate(connection, dialect, shared.strategy(), writes);
       if (!waitsForLocks) {
-        dialect.waitForLocks(connection, false);
+        dialect.waitForLocks(connection, 0);
       }
       withdrawn = answers.withdraw(piece);
       requireNonNull(ties).defer(connection);
@@ -361,7 +375,7 @@ final class Delivery {
       } else {
         shared.suspects().acquit(writes);
       }
-      shared.lockWaits().committed();
+      shared.lockWaits().committed(watch.longestNanos());
       sieve.noteCommitted(attempt.begun().size());
       hasCommitted = true;
       searchesSinceCommit = 0;
@@ -371,7 +385,7 @@ final class Delivery {
       pieces.addFirst(piece);
       throw notAboutTheWrites;
     } catch (SQLException failure) {
-      recover(connection, piece, attempt, failure, System.nanoTime() - sentNanos);
+      recover(connection, piece, attempt, watch, failure, System.nanoTime() - sentNanos);
     } catch (OutOfMemoryError notAboutTheWrites) {
       throw notAboutTheWrites;
     } catch (RuntimeException | Error thrown) {
@@ -383,6 +397,15 @@ final class Delivery {
         shared.unanswered().add(attempt.begun());
       }
     }
+  }
+
+  private WaitWatch watchFor(List<Integer> piece, boolean onlySifts) {
+    boolean isProbe =
+        !onlySifts
+            && turns.getFirst().split() != Suspects.Split.NEVER
+            && probes.isDue(piece, !waitsForLocks);
+    int waits = piece.size() == 1 ? shared.lockWaits().waitsOfOneWrite() : 1;
+    return new WaitWatch(dialect, waitsForLocks ? 1 : 0, isProbe ? 0 : waits);
   }
 
   private Attempt.Manner manner() {
@@ -439,7 +462,7 @@ final class Delivery {
   }
 
   private void recover(
-      Connection connection, List<Integer> piece, Attempt attempt, SQLException failure, long nanos)
+      Connection connection, List<Integer> piece, Attempt attempt, WaitWatch watch, SQLException failure, long nanos)
       throws SQLException {
     FailureKind trouble = troubleOf(failure);
     if (trouble != FailureKind.LOST_CONNECTION && shared.atomicity().hasLeftEffects(connection)) {
@@ -456,6 +479,14 @@ final class Delivery {
     if (failure instanceof Entangled entangled) {
       disentangle(piece, entangled.by());
       connection.rollback();
+      return;
+    }
+    boolean isVerdict =
+        failure instanceof WaitWatch.Doubted
+            || failure instanceof Sieve.Sifted
+            || isRefusal(failure) && piece.size() == 1;
+    if (isVerdict && watch.hasDoubt()) {
+      recoverFromDoubt(connection, piece, watch, nanos);
       return;
     }
     if (failure instanceof Sieve.Sifted sifted) {
@@ -502,7 +533,7 @@ final class Delivery {
     try {
       connection.rollback();
       switch (trouble) {
-        case LOCK_TIMEOUT -> recoverFromLock(connection, piece, failure, nanos);
+        case LOCK_TIMEOUT -> recoverFromLock(connection, piece, watch, failure, nanos);
         case CONFLICT -> recoverFromConflict(piece, failure);
         default -> {
           if (trouble == FailureKind.DUPLICATE && attempt.lostRace(connection)) {
@@ -594,10 +625,8 @@ final class Delivery {
       answers.conflicted(place, attempt.tokenBefore(write), wordsOfRejection(refusal));
     } else if (!Alterations.mayMend(connection, shared.strategy(), write, refusal)) {
       reject(List.of(place), attempt, wordsOfRejection(refusal));
-    } else if (inOrder) {
-      hold(place, Alterations.AWAITED);
     } else {
-      fail(place, Alterations.AWAITED);
+      tryLater(place, Alterations.AWAITED);
     }
   }
 
@@ -639,7 +668,7 @@ final class Delivery {
 
   /** One time-out is all that a batch waits. It finds its locked rows without waiting again. */
   private void recoverFromLock(
-      Connection connection, List<Integer> piece, SQLException failure, long nanos)
+      Connection connection, List<Integer> piece, WaitWatch watch, SQLException failure, long nanos)
       throws SQLException {
     if (!hasMetLock || waitsForLocks) {
       shared.stamps().endStalledTransactions(connection);
@@ -647,7 +676,11 @@ final class Delivery {
     hasMetLock = true;
     if (dialect.isTableLocked(connection, failure, nanos)
         && !shared.ties().hasQueueForRow(connection, requireNonNull(ties))) {
-      dialect.waitForLocks(connection, true);
+      if (watch.hasBegun() && !watch.isProbe() && probes.askWhetherTableIsLocked(piece)) {
+        waitedNanos += nanos;
+        pieces.addFirst(piece);
+        return;
+      }
       waitsForLocks = true;
       if (!inOrder && (isLate() || turns.getFirst().isSuspect())) {
         suspect(piece, failure);
@@ -666,17 +699,65 @@ final class Delivery {
       pieces.addFirst(piece);
       return;
     }
+    stopWaiting(piece, watch);
+    if (piece.size() == 1) {
+      String words = shared.words().apply(failure);
+      tryLater(piece.get(0), inOrder ? "A row that it needs is locked: " + words : words);
+    } else {
+      // An entity's first write is nearly always the one that meets its locked row.
+      divide(piece, 1);
+    }
+  }
+
+  private void stopWaiting(List<Integer> piece, WaitWatch watch) {
     if (waitsForLocks) {
       shared.lockWaits().timedOut();
       waitsForLocks = false;
     }
-    if (piece.size() == 1 && inOrder) {
-      hold(piece.get(0), "A row that it needs is locked: " + shared.words().apply(failure));
-    } else if (piece.size() == 1) {
-      fail(piece.get(0), shared.words().apply(failure));
+    if (watch.hasBegun()) {
+      shared.lockWaits().metLockBehindCode();
+      probes.noteLockBehindCode(piece);
+    }
+  }
+
+  private void tryLater(int place, String words) {
+    if (inOrder) {
+      hold(place, words);
     } else {
-      // An entity's first write is nearly always the one that meets its locked row.
-      divide(piece, 1);
+      fail(place, words);
+    }
+  }
+
+  /**
+   * A write that takes long is either slow or locked. A probe shows its own time, and its wait is
+   * made longer than that. If it outlasts that wait too, it is locked.
+   */
+  private void recoverFromDoubt(
+      Connection connection, List<Integer> piece, WaitWatch watch, long nanos) throws SQLException {
+    pieces.addFirst(piece);
+    connection.rollback();
+    boolean hasTime = System.nanoTime() - startNanos + nanos < LATEST_END_NANOS;
+    if (watch.isProbe()) {
+      probes.noteProbed(piece);
+    } else if (turns.getFirst().split() == Suspects.Split.NEVER) {
+      abandonGroup(piece);
+      return;
+    } else if (piece.size() > 1) {
+      pieces.removeFirst();
+      shared.batchSizer().shrink(piece.size(), watch.longestNanos());
+      int size = IntMath.divide(piece.size(), PARTS_OF_DOUBTED, RoundingMode.UP);
+      Lists.reverse(Lists.partition(piece, size)).forEach(pieces::addFirst);
+    } else if (!probes.askAbout(piece.get(0))) {
+      shared.stamps().endStalledTransactions(connection);
+      stopWaiting(piece, watch);
+      tryLater(piece.get(0), OUTLASTS_WAIT);
+      return;
+    }
+    if (piece.size() == 1 && (watch.isProbe() || !hasTime)) {
+      shared.lockWaits().allowFor(watch.longestNanos());
+      if (!hasTime) {
+        tryLater(piece.get(0), OUTLASTS_WAIT);
+      }
     }
   }
 

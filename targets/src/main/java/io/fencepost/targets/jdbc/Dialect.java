@@ -180,8 +180,11 @@ interface Dialect {
     return false;
   }
 
-  /** Whether this transaction waits for a locked row. Each does, unless it is told not to. */
-  void waitForLocks(Connection connection, boolean waits) throws SQLException;
+  /** How long a transaction waits for a locked row, unless it is told otherwise. */
+  long lockWaitNanos();
+
+  /** From now on, this transaction waits that many times as long. With 0 it does not wait. */
+  void waitForLocks(Connection connection, int waits) throws SQLException;
 
   /**
    * After a lock's time-out: whether that was a whole table's, and so an outage. It fails if

@@ -153,7 +153,7 @@ public final class JdbcTarget implements StampedTarget {
             stamps,
             new BatchSizer(),
             new Suspects(),
-            new LockWaits(),
+            new LockWaits(dialect),
             new Sieve.Memory(),
             new KnownTies(dialect, database.getJdbc()),
             new UnansweredWrites(),

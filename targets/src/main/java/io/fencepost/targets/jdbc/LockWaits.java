@@ -9,10 +9,20 @@ package io.fencepost.targets.jdbc;
 final class LockWaits {
   private static final long NO_WAITING_NANOS = 10_000_000_000L;
 
+  private static final long SLOWNESS_NANOS = 60_000_000_000L;
+
+  private final long doubtfulNanos;
   private volatile long timedOutNanos = System.nanoTime() - NO_WAITING_NANOS;
+  private volatile long behindCodeNanos = timedOutNanos;
+  private volatile long slowUntilNanos = System.nanoTime();
+  private volatile int waitsOfSlow = 1;
 
   /** Until something has, there may be nobody whom it would help not to wait. */
   private volatile boolean hasCommittedSince;
+
+  LockWaits(Dialect dialect) {
+    doubtfulNanos = WaitWatch.doubtfulNanos(dialect);
+  }
 
   boolean shouldWait() {
     return !hasCommittedSince || System.nanoTime() - timedOutNanos >= NO_WAITING_NANOS;
@@ -25,7 +35,34 @@ final class LockWaits {
     }
   }
 
-  void committed() {
+  /** A slow write may have no time to be run twice. */
+  boolean shouldProbe() {
+    return System.nanoTime() - behindCodeNanos < NO_WAITING_NANOS && waitsOfOneWrite() == 1;
+  }
+
+  void metLockBehindCode() {
+    behindCodeNanos = System.nanoTime();
+  }
+
+  /** So many that the slowest write of late would raise no doubt in a {@link WaitWatch}. */
+  int waitsOfOneWrite() {
+    return System.nanoTime() - slowUntilNanos < 0 ? waitsOfSlow : 1;
+  }
+
+  /** A write takes this long by itself. It may vary by half. */
+  void allowFor(long nanos) {
+    int needed = (int) (nanos * 3 / 2 / doubtfulNanos) + 1;
+    if (needed >= waitsOfOneWrite()) {
+      waitsOfSlow = needed;
+      slowUntilNanos = System.nanoTime() + SLOWNESS_NANOS;
+    }
+  }
+
+  /** Takes the time of its longest statement. */
+  void committed(long nanos) {
     hasCommittedSince = true;
+    if (nanos >= doubtfulNanos) {
+      slowUntilNanos = System.nanoTime() + SLOWNESS_NANOS;
+    }
   }
 }

@@ -42,8 +42,6 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   /** Only MariaDB reads the comment. MySQL always waits a second. */
   static final String NO_WAIT = "1 /*M! - 1 */";
 
-  static final String STOP_WAITING = "SET innodb_lock_wait_timeout = " + NO_WAIT;
-
   /**
    * Where a statement begins, and so not the DO of a loop. Before a dot, or before the next word of
    * a CASE, it is the name of a table or a column.
@@ -387,10 +385,20 @@ record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   @Override
-  public void waitForLocks(Connection connection, boolean waits) throws SQLException {
-    if (!waits) {
-      Sql.run(connection, STOP_WAITING);
-    }
+  public long lockWaitNanos() {
+    return LOCK_WAIT_SECONDS * 1_000_000_000L;
+  }
+
+  /** It goes alone, since a pipeline ends with the waits that it began with. */
+  @Override
+  public void waitForLocks(Connection connection, int waits) throws SQLException {
+    Sql.flush(connection);
+    Sql.run(
+        connection,
+        "SET innodb_lock_wait_timeout = %s, lock_wait_timeout = %d"
+            .formatted(
+                waits == 0 ? NO_WAIT : waits * LOCK_WAIT_SECONDS,
+                Math.max(1, waits) * TABLE_WAIT_SECONDS));
   }
 
   @Override

@@ -62,7 +62,6 @@ final class MariaDbAtomicity implements Atomicity {
   private final AtomicReference<List<String>> changesOfSchema = new AtomicReference<>(List.of());
   private volatile long changingUntilNanos = System.nanoTime();
   private volatile boolean versionsByTransaction;
-  private volatile boolean maySkipRows;
   private final List<String> statements;
   private final List<String> trusted;
   private final MariaDbIsolation isolation;
@@ -92,9 +91,6 @@ final class MariaDbAtomicity implements Atomicity {
     doubted.forEach(interrupted::remove);
     if (fault.isPresent() && halfDone.isEmpty()) {
       throw new SQLException(fault.get());
-    }
-    if (maySkipRows) {
-      ((MariaDbSession) Transactions.of(connection).session()).watchForSkippedRows();
     }
     // Those that are half done are to be parked first, which needs their tokens.
     Transactions.of(connection).once(this, String.class, () -> fault.orElse(""));
@@ -162,10 +158,6 @@ final class MariaDbAtomicity implements Atomicity {
     List<Entry> programs = MariaDbCatalogue.programs(connection);
     List<Entry> own = MariaDbCatalogue.statements(connection, statements);
     List<Entry> writers = reachedFrom(own, programs, Entry::mayName);
-    // A statement's own DELETE IGNORE leaves a warning.
-    maySkipRows =
-        writers.stream()
-            .anyMatch(it -> !own.contains(it) && MariaDbSkippedRows.mayArise(it.text()));
     for (Entry writer : writers) {
       for (Entry table : tables) {
         if (writer.mayName(table)

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Connection;
 import org.mariadb.jdbc.ServerPreparedStatement;
@@ -42,23 +43,29 @@ import org.mariadb.jdbc.util.constants.ServerStatus;
  * Sends one connection's pipelines, through the layer of the driver beneath JDBC. Statements that
  * the connection has not met lately take one more round trip, in which all of them are prepared.
  *
- * <p>The server goes on after an error, and would wait out each lock in turn. So nothing waits for
- * a lock after a statement that may have waited has failed. Seeing to that takes a statement each
- * time, so of many like statements only the first few wait at all. That is enough to queue for a
- * row which they share.
+ * <p>The server goes on after an error, and would wait out each lock in turn. So it times the
+ * statements, and nothing waits for a lock after one that took about as long as a wait. That takes
+ * a statement each time, so of many like statements only the first few are timed singly.
  */
 final class MariaDbPipelines {
   private static final int MAX_PREPARED = 160;
-  private static final int REPEATS_THAT_WAIT = 8;
+  private static final int REPEATS_TIMED_SINGLY = 8;
+  private static final int TIMED_TOGETHER = 8;
   private static final int ROWS_AT_ONCE = 8;
 
-  private static final String NOTE_WAITS =
-      "SET @fencepost_wait = @@innodb_lock_wait_timeout, @fencepost_sound = TRUE";
-  private static final String IS_SOUND = "(@fencepost_sound AND @@error_count = 0)";
-  private static final String WAIT_IF_SOUND = waitIf(IS_SOUND);
-  private static final String DO_NOT_WAIT = waitIf("FALSE");
-  private static final String RESTORE_WAITS =
-      waitIf("TRUE") + ", @fencepost_wait = NULL, @fencepost_sound = NULL";
+  private static final String BEGIN_TIMING =
+      "SET @fp_row = @@innodb_lock_wait_timeout, @fp_table = @@lock_wait_timeout, @fp_most = 0e0, @fp_at = @@timestamp";
+
+  /** In seconds, on the clock by which the server ends a wait. */
+  private static final String LONGEST = "GREATEST(@fp_most, @@timestamp - @fp_at)";
+
+  /** A {@link WaitWatch} doubts less than this, and so every pipeline that has stopped waiting. */
+  private static final String NOTE_TIME =
+      "SET innodb_lock_wait_timeout = IF(%1$s, @fp_row, %2$s), lock_wait_timeout = IF(%1$s, @fp_table, %2$s), @fp_most = %3$s, @fp_at = @@timestamp"
+          .formatted(LONGEST + " < 0.9 * GREATEST(1, @fp_row)", MariaDb.NO_WAIT, LONGEST);
+
+  private static final String END_TIMING =
+      "SET innodb_lock_wait_timeout = @fp_row, lock_wait_timeout = @fp_table, @fp_row = NULL, @fp_table = NULL, @fp_most = NULL, @fp_at = NULL";
 
   /** The driver keeps every answer until the last has come, so it gets this in their place. */
   private static final Completion TAKEN = new Completion() {};
@@ -99,10 +106,7 @@ final class MariaDbPipelines {
         .toList();
   }
 
-  /**
-   * @param maySkipRows whether it may run code that {@link MariaDbSkippedRows} has to watch
-   */
-  void send(List<String> opening, Pipeline pipeline, boolean maySkipRows) throws SQLException {
+  void send(List<String> opening, Pipeline pipeline) throws SQLException {
     closeSurplus();
     List<Message> preparations = new ArrayList<>();
     // A statement is read in the mode in which it is prepared.
@@ -115,7 +119,7 @@ final class MariaDbPipelines {
     SQLException refusal = null;
     if (!preparations.isEmpty()) {
       try {
-        exchange(opening, preparations);
+        exchange(opening, timed(preparations, nanos -> {}));
       } catch (SQLException failure) {
         if (unprepared(pipeline.steps()).isEmpty() || connection.isClosed()) {
           throw failure;
@@ -126,43 +130,9 @@ final class MariaDbPipelines {
     // A statement that cannot be prepared fails in its turn.
     List<Message> runs =
         pipeline.steps().stream().takeWhile(this::isReady).map(it -> runOf(it, pipeline)).toList();
-    List<String> unsent = preparations.isEmpty() ? opening : List.of();
-    if (maySkipRows) {
-      sendOneByOne(unsent, runs, pipeline);
-    } else {
-      exchange(unsent, runs);
-    }
+    exchange(preparations.isEmpty() ? opening : List.of(), timed(runs, pipeline::noteLongest));
     if (refusal != null) {
       throw refusal;
-    }
-  }
-
-  private void sendOneByOne(List<String> opening, List<Message> runs, Pipeline pipeline)
-      throws SQLException {
-    MariaDbSkippedRows skipped = new MariaDbSkippedRows(this, opening);
-    for (int i = 0; i < runs.size(); i++) {
-      List<Message> run = List.of(runs.get(i));
-      try {
-        skipped.time(() -> exchange(List.of(), run));
-      } catch (SQLException failure) {
-        if (connection.isClosed()) {
-          throw failure;
-        }
-        pipeline.failed(failure);
-      }
-      boolean needsWarnings =
-          !pipeline.hasFailed()
-              && i + 1 < runs.size()
-              && runs.get(i + 1).description().equals(MariaDbWarnings.REQUIRE_WHOLE_EFFECT.sql());
-      // A skipped row may also be why the statement has failed.
-      if (!needsWarnings && skipped.mayHaveArisen()) {
-        pipeline.overrule(MariaDbWarnings.rowStayedLocked());
-      }
-      if (pipeline.hasFailed()) {
-        // The rest may put settings back.
-        exchange(List.of(MariaDb.STOP_WAITING), runs.subList(i + 1, runs.size()));
-        return;
-      }
     }
   }
 
@@ -235,11 +205,11 @@ final class MariaDbPipelines {
     return new Parameter<>((Codec<Object>) codec, value);
   }
 
-  private List<Completion> exchange(List<String> opening, List<Message> messages)
+  private List<Completion> exchange(List<String> opening, List<ClientMessage> messages)
       throws SQLException {
     List<ClientMessage> all = new ArrayList<>();
     opening.forEach(sql -> all.add(new QueryPacket(sql)));
-    all.addAll(messages.size() > 1 ? withOneWait(messages) : messages);
+    all.addAll(messages);
     List<Completion> answers = new ArrayList<>();
     try {
       DuplexSocket.pipelined(
@@ -262,25 +232,27 @@ final class MariaDbPipelines {
     }
   }
 
-  private static List<ClientMessage> withOneWait(List<Message> messages) {
+  /**
+   * @param longest is told a time that none of them took longer than, unless there is only one
+   */
+  private List<ClientMessage> timed(List<Message> messages, LongConsumer longest) {
+    if (messages.size() < 2) {
+      return List.copyOf(messages);
+    }
     List<ClientMessage> all = new ArrayList<>();
     Multiset<String> seen = HashMultiset.create();
-    boolean hasWaited = false;
-    for (Message message : messages) {
-      boolean waits = seen.add(message.description(), 1) < REPEATS_THAT_WAIT;
-      if (waits || hasWaited) {
-        all.add(new QueryPacket(all.isEmpty() ? NOTE_WAITS : waits ? WAIT_IF_SOUND : DO_NOT_WAIT));
+    for (int i = 0; i < messages.size(); i++) {
+      Message message = messages.get(i);
+      if (seen.add(message.description(), 1) < REPEATS_TIMED_SINGLY || i % TIMED_TOGETHER == 0) {
+        all.add(new QueryPacket(i == 0 ? BEGIN_TIMING : NOTE_TIME));
       }
       all.add(message);
-      hasWaited = waits;
     }
-    all.add(new QueryPacket(RESTORE_WAITS));
+    Step asking =
+        Step.of("SELECT " + LONGEST).eachRow(row -> longest.accept((long) (row.getDouble(1) * 1e9)));
+    all.add(runOf(asking, new Pipeline(List.of(asking))));
+    all.add(new QueryPacket(END_TIMING));
     return all;
-  }
-
-  private static String waitIf(String condition) {
-    return "SET innodb_lock_wait_timeout = IF(%1$s, @fencepost_wait, %2$s), lock_wait_timeout = IF(%1$s, %3$s, %2$s), @fencepost_sound = %4$s"
-        .formatted(condition, MariaDb.NO_WAIT, MariaDb.TABLE_WAIT_SECONDS, IS_SOUND);
   }
 
   /** Hands its last answer over as soon as that has come. A procedure may give several. */

@@ -91,7 +91,6 @@ final class MariaDbSession implements Session {
   private final String defaults;
   private final Handover handover;
   private final boolean isMariaDb;
-  private boolean maySkipRows;
 
   /** Takes the connection that this thread has just made. */
   MariaDbSession(Connection made) throws SQLException {
@@ -147,13 +146,7 @@ final class MariaDbSession implements Session {
         beginning == null
             ? List.of()
             : List.of("START TRANSACTION", settings, ISOLATE + beginning.sql, "START TRANSACTION"),
-        pipeline,
-        maySkipRows);
-  }
-
-  /** Until the transaction ends. */
-  void watchForSkippedRows() {
-    maySkipRows = true;
+        pipeline);
   }
 
   /** An account with every right can commit after a switch-over, on the server that was left. */
@@ -214,7 +207,6 @@ final class MariaDbSession implements Session {
 
   /** The time-outs must hold until the locks are gone. */
   private List<ResultSet> end(String... how) throws SQLException {
-    maySkipRows = false;
     List<String> statements = new ArrayList<>(List.of(how));
     statements.add(usualSettings);
     statements.add(ISOLATE + usualIsolation);

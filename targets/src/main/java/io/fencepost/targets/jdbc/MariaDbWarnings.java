@@ -80,14 +80,10 @@ final class MariaDbWarnings {
     return opening + WITHOUT_NOTES + sql.substring(0, end) + "; END";
   }
 
-  static SQLException rowStayedLocked() {
-    return new SQLException("A row stayed locked.", "HY000", MariaDb.LOCK_WAIT_TIMEOUT);
-  }
-
   private static void requireHarmless(ResultSet warning) throws SQLException {
     int code = warning.getInt(2);
     if (code == MariaDb.LOCK_WAIT_TIMEOUT) {
-      throw rowStayedLocked();
+      throw new SQLException("A row stayed locked.", "HY000", code);
     }
     if (warning.getString(1).equals("Warning")
         && SERVERS_CODES.contains(code)

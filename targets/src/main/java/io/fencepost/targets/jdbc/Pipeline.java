@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ final class Pipeline {
   private final List<Step> steps;
   private int passed;
   private @Nullable Throwable failure;
+  private OptionalLong longestNanos = OptionalLong.empty();
 
   Pipeline(List<Step> steps) {
     this.steps = steps;
@@ -43,14 +45,13 @@ final class Pipeline {
     }
   }
 
-  /** None of the answers so far counts, whether it passed or failed. */
-  void overrule(SQLException complaint) {
-    failure = complaint;
-    passed = 0;
+  /** The server has timed the statements, and none took longer. */
+  void noteLongest(long nanos) {
+    longestNanos = OptionalLong.of(nanos);
   }
 
-  boolean hasFailed() {
-    return failure != null;
+  OptionalLong longestNanos() {
+    return longestNanos;
   }
 
   /** How many statements have not been seen to pass. */

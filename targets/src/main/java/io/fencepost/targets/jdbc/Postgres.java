@@ -376,12 +376,15 @@ record Postgres(String url, String code) implements Dialect {
     return PostgresPolicies.refuseIfInDoubt(connection);
   }
 
-  /** The least time-out that there is, until the transaction ends. */
   @Override
-  public void waitForLocks(Connection connection, boolean waits) throws SQLException {
-    if (!waits) {
-      Sql.run(connection, "SET LOCAL lock_timeout = 1");
-    }
+  public long lockWaitNanos() {
+    return LOCK_TIMEOUT_MILLIS * 1_000_000L;
+  }
+
+  /** A time-out of 0 would mean none. */
+  @Override
+  public void waitForLocks(Connection connection, int waits) throws SQLException {
+    Sql.run(connection, "SET LOCAL lock_timeout = " + Math.max(1, waits * LOCK_TIMEOUT_MILLIS));
   }
 
   /** The error names the row only for the first who waits for it. */

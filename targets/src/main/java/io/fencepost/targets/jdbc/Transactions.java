@@ -43,6 +43,7 @@ final class Transactions extends AbstractInvocationHandler {
   private Isolation least = Isolation.LATEST;
   private Isolation isolation = Isolation.LATEST;
   private @Nullable Pipeline failed;
+  private long longestNanos;
   private boolean isUnderWay;
   private boolean isSpoiled;
   private boolean isCut;
@@ -101,6 +102,15 @@ final class Transactions extends AbstractInvocationHandler {
 
   boolean isInSnapshot() {
     return isUnderWay && isolation == Isolation.SNAPSHOT;
+  }
+
+  void timeAnew() {
+    longestNanos = 0;
+  }
+
+  /** No statement that was queued has taken longer, since {@link #timeAnew}. */
+  long longestNanos() {
+    return longestNanos;
   }
 
   void queue(Step step) {
@@ -202,11 +212,14 @@ final class Transactions extends AbstractInvocationHandler {
     Isolation beginning = isUnderWay ? null : isolation;
     isUnderWay = true;
     failed = pipeline;
+    long sentNanos = System.nanoTime();
     try {
       session.send(beginning, pipeline);
     } catch (SQLException failure) {
       pipeline.failed(failure);
     }
+    longestNanos =
+        Math.max(longestNanos, pipeline.longestNanos().orElse(System.nanoTime() - sentNanos));
     if (pipeline.unconfirmed() <= mayFail) {
       failed = null;
     }

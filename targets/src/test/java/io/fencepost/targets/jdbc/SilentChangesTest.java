@@ -390,16 +390,6 @@ class SilentChangesTest {
     }
 
     @Test
-    void aSlowProgramThatMaySkipALockedRowIsAppliedIfItMeetsNone() {
-      server.execute(
-          "CREATE TABLE t (id int PRIMARY KEY)",
-          "CREATE PROCEDURE p() BEGIN DELETE IGNORE FROM t; INSERT INTO t VALUES (SLEEP(1.2)); END");
-
-      assertThat(verdicts(connect("{statements: {write: 'CALL p()'}}"), write("1", 1, 0)))
-          .containsExactly(APPLIED);
-    }
-
-    @Test
     void aTableThatIsVersionedByTransactionKeepsEachUpdateOfABatch() {
       server.execute(
           """

@@ -65,7 +65,7 @@ class TransactionsTest extends OnEachServer {
             WHERE session_value <> global_value AND variable_name <> 'AUTOCOMMIT'""");
     String before = asAnother(all);
 
-    server.dialect(server.process().url()).waitForLocks(lent, false);
+    server.dialect(server.process().url()).waitForLocks(lent, 0);
     assertThat(Sql.ask(lent, all)).isNotEqualTo(before);
     lent.commit();
     assertThat(asAnother(all)).as("after a commit").isEqualTo(before);

@@ -1,0 +1,107 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.protocol.Answer.Verdict.REJECTED;
+import static io.fencepost.protocol.Answer.Verdict.STALE;
+import static io.fencepost.targets.TargetConformance.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fencepost.protocol.Answer.Verdict;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.Target;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a department's code makes of Fencepost's short wait for a lock decides no update's fate. */
+@ParameterizedClass
+@EnumSource(Server.class)
+class HiddenTimeOutTest extends OnEachServer {
+  private static final int ACCOUNTS = 30;
+  private static final String CALL =
+      "{independent_entities: true, statements: {write: 'CALL charge(:entity)'}}";
+  private static final String MAPPED =
+      "{independent_entities: true, columns: {table: inbox, key_column: id, fields: {n: ''}}}";
+
+  HiddenTimeOutTest(Server server) {
+    super(server);
+  }
+
+  @BeforeEach
+  void createTables() {
+    server.execute(
+        "CREATE TABLE accounts (id int PRIMARY KEY, cents int CHECK (cents < 9))",
+        "CREATE TABLE inbox (id int PRIMARY KEY, n int)",
+        "INSERT INTO accounts SELECT seq, 0 FROM "
+            + server.either("generate_series(1, %d) AS seq", "seq_1_to_%d").formatted(ACCOUNTS));
+  }
+
+  /** The locked row comes late in the batch, and by the second call nothing waits for locks. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void aLockedUpdateIsNeitherAppliedNorRejected(boolean swallows, boolean byTrigger)
+      throws SQLException {
+    createCharge(swallows, "");
+    if (byTrigger) {
+      addTrigger("inbox", "CALL charge(NEW.id)");
+    }
+    Target target = connect(byTrigger ? MAPPED : CALL);
+    Write[] writes =
+        IntStream.rangeClosed(1, ACCOUNTS)
+            .mapToObj(id -> write("" + id, 1, 0, "1"))
+            .toArray(Write[]::new);
+    try (Connection clerk = server.process().connectAsAdmin()) {
+      clerk.setAutoCommit(false);
+      Sql.run(clerk, "SELECT 1 FROM accounts WHERE id = 21 FOR UPDATE");
+
+      offerUntil(target, writes, ACCOUNTS - 1);
+      assertThat(verdicts(target, writes[20]).get(0)).isNotIn(APPLIED, STALE, REJECTED);
+      clerk.rollback();
+    }
+
+    offerUntil(target, writes, ACCOUNTS);
+    assertThat(server.query("SELECT cents FROM accounts")).hasSize(ACCOUNTS).containsOnly("1");
+  }
+
+  @Test
+  void aSlowUpdateIsAppliedOnceAndASlowRefusalCounts() {
+    createCharge(false, server.either("PERFORM pg_sleep(1.3);", "SET @slept = SLEEP(0.9);"));
+    server.execute("UPDATE accounts SET cents = 8 WHERE id = 2");
+    Target target = connect(CALL);
+
+    offerUntil(target, new Write[] {write("1", 1, 0)}, 1);
+    assertThat(verdicts(target, write("2", 1, 0))).containsExactly(REJECTED);
+    assertThat(server.query("SELECT cents FROM accounts WHERE id = 1")).containsExactly("1");
+  }
+
+  private static void offerUntil(Target target, Write[] writes, int arrived) {
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              List<Verdict> given = verdicts(target, writes);
+              assertThat(given).doesNotContain(REJECTED);
+              return given.stream().filter(Set.of(APPLIED, STALE)::contains).count() >= arrived;
+            });
+  }
+
+  private void createCharge(boolean swallows, String first) {
+    String charge = first + " UPDATE accounts SET cents = cents + 1 WHERE id = who;";
+    server.execute(
+        server.either(
+            "CREATE PROCEDURE charge(who int) LANGUAGE plpgsql AS $$ BEGIN %s EXCEPTION WHEN OTHERS THEN %s; END $$"
+                .formatted(charge, swallows ? "NULL" : "RAISE 'The charge failed'"),
+            "CREATE PROCEDURE charge(who int) BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION %s; %s END"
+                .formatted(swallows ? "SET @failed = 1" : "RESIGNAL SQLSTATE '45000'", charge)));
+  }
+}
