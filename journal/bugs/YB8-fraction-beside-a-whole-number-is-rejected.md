@@ -6,11 +6,12 @@
 
 **Cause.** PostgreSQL gives a parameter without a type that of the other side.
 
-**Fix.** A fraction beside a sign of comparison is cast to `numeric`. **The rest is open,** and the manual says to write `100.0` or a cast. The update is parked with the server's message, and nothing is lost.
+**Fix.** A fraction beside a sign of comparison is cast to `numeric`. Elsewhere `check` asks for `::int` or `::numeric`, if the server describes a field as an integer and would also accept it as `numeric`. One that is stored whole, or only compared, needs no cast.
+That is a problem for new statements, and a warning for those that are listed already, whose deliveries do not change.
 
 **What failed.** Casting every operand. `SET tablets = tablets - :value.taken` then rounded half a tablet away unseen (ZB1). For that attempt the case's third statement had been changed, which an independent review called a weakening. It is back.
-A sound fix has to know whether the result ends in a column of whole numbers. The server describes only the parameters of a statement, so that would take reading its plan, which was not tried.
+A sound fix has to know whether the result ends in a column of whole numbers. The server describes only the parameters of a statement, and `EXPLAIN VERBOSE` hides the cast that rounds.
 
-**Cost.** None was measured.
+**Cost.** A new statement such as `SET due = due + :value.cents` needs a cast.
 
-**Test.** `SilentChangesTest`. The case YB8 is expected to fail.
+**Test.** `SilentChangesTest`, and the case YB8, which now adds the casts that `check` asks for.

@@ -26,6 +26,9 @@ public final class Findings {
   /** A warning if the database needs its updates in the order of commits. */
   public static final String CONSTRAINTS = "constraints";
 
+  /** A problem if a statement must say a parameter's type. It stops no delivery. */
+  public static final String CASTS = "casts";
+
   private Findings() {}
 
   public static Finding good(String subject, String detail) {

@@ -131,7 +131,7 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
       if (!request.getChangesNothing()) {
         prepareForFirstEvents(database);
       }
-      findings.addAll(await(target.check()));
+      await(target.check()).forEach(found -> findings.add(excusedIfListed(found, database)));
       if (findings.stream().noneMatch(DatabaseCheckService::asksForOrder)) {
         orderOfDeliveries(database).ifPresent(findings::add);
       }
@@ -173,6 +173,20 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
         cause instanceof TimeoutException
             ? "The database did not answer within " + PATIENCE_SECONDS + " s."
             : "The database cannot be used: " + cause.getMessage());
+  }
+
+  /** Statements that are in use already must not stand in the way of another change. */
+  private Finding excusedIfListed(Finding finding, Database wanted) {
+    boolean isExcused =
+        finding.getSubject().equals(Findings.CASTS)
+            && host.identity().getCharter().getDatabasesList().stream()
+                .filter(listed -> listed.getId() == wanted.getId())
+                .map(Database::getJdbc)
+                .anyMatch(
+                    listed ->
+                        listed.getStatements().equals(wanted.getJdbc().getStatements())
+                            && listed.getEventsMap().equals(wanted.getJdbc().getEventsMap()));
+    return isExcused ? Findings.warning(Findings.CASTS, finding.getDetail()) : finding;
   }
 
   private static boolean asksForOrder(Finding finding) {

@@ -88,6 +88,11 @@ interface Dialect {
     return false;
   }
 
+  /** The indexes of the parameters for which the server would refuse a fraction by a mere guess. */
+  default List<Integer> takenForIntegers(Connection connection, String sql) throws SQLException {
+    return List.of();
+  }
+
   /** Queues a department's statement once for each list of arguments, in order. */
   void runEach(Connection connection, String sql, List<List<JsonNode>> runs) throws SQLException;
 

@@ -112,6 +112,10 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
                     .repeat(found.group().length()));
   }
 
+  static boolean isField(String parameter) {
+    return parameter.startsWith(FIELD);
+  }
+
   /** It is about the options and not about one update, so it parks nothing. */
   void requireUsable() throws SQLException {
     if (!defect.isEmpty()) {

@@ -203,6 +203,11 @@ record Postgres(String url, String code) implements Dialect {
   }
 
   @Override
+  public List<Integer> takenForIntegers(Connection connection, String sql) throws SQLException {
+    return new PostgresNumbers(this, withoutRows(sql)).takenForIntegers(connection);
+  }
+
+  @Override
   public void bindText(PreparedStatement statement, int index, @Nullable String text)
       throws SQLException {
     statement.setObject(index, requireStorable(text), Types.OTHER);

@@ -17,6 +17,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ import java.util.stream.IntStream;
 final class PostgresNumbers {
   private static final int MOST_VARIANTS = 256;
   private static final int MOST_TRIES_WITH_NULLS = 64;
+  private static final Set<Integer> INTEGERS = Set.of(Types.SMALLINT, Types.INTEGER, Types.BIGINT);
   private static final Pattern CALL = Pattern.compile("(?i)\\s*CALL\\b");
   private static final Pattern SUBQUERY = Pattern.compile("(?i)\\(\\s*(SELECT|VALUES|WITH)\\b");
   private static final Pattern COMPARISON_BEFORE =
@@ -67,6 +69,8 @@ final class PostgresNumbers {
   }
 
   private final String sql;
+  private final String outline;
+  private final List<Boolean> whole;
   private final boolean hasSubquery;
   private final int[] offsets;
   private final Set<Integer> offsetsOfCompared;
@@ -79,12 +83,12 @@ final class PostgresNumbers {
 
   PostgresNumbers(Dialect dialect, String sql) {
     this.sql = sql;
-    String outline = NamedStatement.outline(dialect, sql).replace("??", "@@");
+    outline = NamedStatement.outline(dialect, sql).replace("??", "@@");
     hasSubquery = SUBQUERY.matcher(outline).find();
     offsets = IntStream.range(0, sql.length()).filter(at -> outline.charAt(at) == '?').toArray();
     offsetsOfCompared =
         IntStream.of(offsets).filter(at -> isCompared(outline, at)).boxed().collect(toSet());
-    List<Boolean> whole = new Destinations(sql, outline).storedWhole();
+    whole = new Destinations(sql, outline).storedWhole();
     // A procedure may have one form for numbers, and one for text.
     boolean isCall = CALL.matcher(outline).lookingAt();
     open =
@@ -111,6 +115,32 @@ final class PostgresNumbers {
       variants.put(kinds, variant);
     }
     return variant;
+  }
+
+  /**
+   * The parameters that the server takes for integers, although a fraction would do in their place.
+   * Whether that may be rounded depends on where the result goes, which the server does not say.
+   */
+  List<Integer> takenForIntegers(Connection connection) throws SQLException {
+    List<Integer> found = new ArrayList<>();
+    try (PreparedStatement described = connection.prepareStatement(sql)) {
+      ParameterMetaData parameters = described.getParameterMetaData();
+      for (int i : open) {
+        if (INTEGERS.contains(parameters.getParameterType(i + 1))
+            && !whole.get(i)
+            && !offsetsOfCompared.contains(offsets[i])
+            && !isEquated(offsets[i])
+            && keeps(connection, with(Set.of(i), Set.of()), Map.of())) {
+          found.add(i);
+        }
+      }
+    }
+    return found;
+  }
+
+  private boolean isEquated(int at) {
+    return outline.substring(0, at).stripTrailing().endsWith("=")
+        && !outline.substring(at + 1).matches("(?s)\\s*[-+*/%].*");
   }
 
   private Kind kindOf(JsonNode argument, int offset) {

@@ -17,6 +17,9 @@ final class StatementRunner {
   private static final String UNCAST =
       "%1$s has an ENUM or SET of numbers, which would take a bound number for a position. So a number is rejected unless the statement says CAST(:%2$s AS CHAR) for such a column, and CAST(:%2$s AS SIGNED) or the like for any other.";
 
+  private static final String TAKEN_FOR_INTEGER =
+      "The server takes :%1$s for a whole number, by what stands beside it, so an update with a fraction there is rejected. Write :%1$s::int if it is always whole. Otherwise write :%1$s::numeric, and see that no column rounds the result.";
+
   record Run(NamedStatement statement, List<JsonNode> arguments) {}
 
   /** What one transaction's arguments were judged by. */
@@ -83,6 +86,14 @@ final class StatementRunner {
             subject,
             "The server accepts the statements. They were not run, so what a procedure or a trigger"
                 + " does is untested."));
+    for (NamedStatement statement : named) {
+      dialect.takenForIntegers(connection, statement.sql()).stream()
+          .map(statement.parameters()::get)
+          .filter(NamedStatement::isField)
+          .map(name -> Findings.problem(Findings.CASTS, TAKEN_FOR_INTEGER.formatted(name)))
+          .filter(problem -> !findings.contains(problem))
+          .forEachOrdered(findings::add);
+    }
     for (String sql : statements) {
       Enumeration.misreaderAmong(dialect.enumerationsNamedBy(connection, sql))
           .map(name -> Findings.warning(subject, UNCAST.formatted(name, "value.FIELD")))

@@ -111,6 +111,29 @@ class SilentChangesTest {
           .containsExactly(REJECTED);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+        delimiter = '|',
+        value = {
+          "INSERT INTO t (it) VALUES (%s * 100) | true",
+          "INSERT INTO t (it) VALUES (COALESCE(%s, 0)) | true",
+          "UPDATE t SET n = n - %s | true",
+          "UPDATE t SET it = %s / 2 WHERE n = :token + 1 | true",
+          "SELECT CASE WHEN true THEN %s ELSE 0 END | true",
+          "INSERT INTO t (it) VALUES (%s * 100.0) | false",
+          "INSERT INTO t VALUES (%s, %<s > 38) | false",
+          "UPDATE t SET n = %s WHERE n = %<s | false",
+          "SELECT make_interval(0, %s) | false"
+        })
+    void aCheckAsksForTheTypeOfANumberThatIsTakenForAnInteger(String sql, boolean asks) {
+      server.execute("CREATE TABLE t (n int, it text)");
+      String options = "{events: {e: '%s'}}".formatted(sql);
+
+      assertThat(problemsOf(connect(options.formatted(":value.it"))))
+          .matches(asks ? ".*Write :value.it::int if it is always whole.*" : "");
+      assertThat(problemsOf(connect(options.formatted(":value.it::int")))).isEmpty();
+    }
+
     @Test
     void aProcedureWithSeveralFormsGetsANumberInThatForNumbers() {
       server.execute("CREATE TABLE t (it text)");
