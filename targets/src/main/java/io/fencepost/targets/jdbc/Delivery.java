@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * some of its writes, each half is tried in a transaction of its own, until those writes stand
  * alone. Many such go through the {@link Sieve}. A failure that looks like an outage makes {@link
  * Suspects} of them instead. Writes that a key refuses get {@link SecondTries}, and those that are
- * {@link Entangled} are run further apart. Those that a {@link WaitWatch} doubts get {@link Probes}.
+ * {@link Entangled} are run further apart. Those that a {@link WaitWatch} doubts get {@link
+ * Probes}.
  *
  * <p>A batch in the order of commits takes effect in that order. A write that is locked or failing
  * keeps its {@link Precedence}, until it passes or is refused.
@@ -462,7 +463,12 @@ final class Delivery {
   }
 
   private void recover(
-      Connection connection, List<Integer> piece, Attempt attempt, WaitWatch watch, SQLException failure, long nanos)
+      Connection connection,
+      List<Integer> piece,
+      Attempt attempt,
+      WaitWatch watch,
+      SQLException failure,
+      long nanos)
       throws SQLException {
     FailureKind trouble = troubleOf(failure);
     if (trouble != FailureKind.LOST_CONNECTION && shared.atomicity().hasLeftEffects(connection)) {

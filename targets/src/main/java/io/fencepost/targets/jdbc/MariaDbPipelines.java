@@ -249,7 +249,8 @@ final class MariaDbPipelines {
       all.add(message);
     }
     Step asking =
-        Step.of("SELECT " + LONGEST).eachRow(row -> longest.accept((long) (row.getDouble(1) * 1e9)));
+        Step.of("SELECT " + LONGEST)
+            .eachRow(row -> longest.accept((long) (row.getDouble(1) * 1e9)));
     all.add(runOf(asking, new Pipeline(List.of(asking))));
     all.add(new QueryPacket(END_TIMING));
     return all;

@@ -23,7 +23,8 @@ final class Probes {
    * @param isInHaste whether the delivery has stopped waiting for locks
    */
   boolean isDue(List<Integer> piece, boolean isInHaste) {
-    return piece.stream().anyMatch(it -> wanted.get(it) || wantsAll && isInHaste && !probed.get(it));
+    return piece.stream()
+        .anyMatch(it -> wanted.get(it) || wantsAll && isInHaste && !probed.get(it));
   }
 
   void noteProbed(List<Integer> piece) {

@@ -100,7 +100,7 @@ class JdbcConformanceTest {
               + server.either("ON CONFLICT (id) DO UPDATE SET", "ON DUPLICATE KEY UPDATE")
               + " body = :value";
       return server.connect(
-          "{statements: {write: '%s', restore: '%<s', delete: '%s'}}"
+          "{independent_entities: true, statements: {write: '%s', restore: '%<s', delete: '%s'}}"
               .formatted(upsert, "DELETE FROM things WHERE id = :entity"));
     }
 
