@@ -10,4 +10,6 @@
 
 **Cost.** Catching up may take half of the reserve. A replica that needs a larger copy than that still waits for an operator to make room.
 
-**Test.** `ParticipationTest`, and the case CO11, which now also demands that the room is free.
+**A second cause,** on our own engine, showed in two of the runs on crowded cores. A short disk makes the log ask for snapshots. One of those flushed a fourth table, so RocksDB compacted all 250 MiB, while the snapshot kept the old files. That left 8 MiB, too little to catch up, and with no new entry the replica took no further snapshot. Now it renews the snapshot at the same entry (`Snapshots.renew`). The first guess was that a refused copy was never tried again, although the leader's snapshot had shrunk. That was not what happened, but it could, so a refusal now lasts a minute.
+
+**Test.** `ParticipationTest`, `EngineTest.aSnapshotIsRenewedThoughNoEntryHasComeSince`, and the case CO11, which now also demands that the room is free.

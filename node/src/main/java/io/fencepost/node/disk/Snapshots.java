@@ -23,6 +23,7 @@ import java.util.function.IntFunction;
 public final class Snapshots {
   private static final String LIST = "file-list";
   private static final String DRAFT = "temp-";
+  private static final String FORMER = "former-";
   private static final String KEPT = "snapshot_";
 
   private final IntFunction<Path> folderOfGroup;
@@ -63,6 +64,38 @@ public final class Snapshots {
       DurableFiles.sync(rootOf(group));
       return;
     }
+    writeList(draft, kept);
+    if (Files.exists(kept)) {
+      discard(group, kept);
+    }
+    DurableFiles.rename(draft, kept);
+  }
+
+  /** Puts a draft of the same state in that snapshot's place. A crash leaves one or the other. */
+  public void renew(int group, long history, long index, Path draft) throws IOException {
+    Path kept = folderOf(group, history, index);
+    if (Files.exists(kept)) {
+      writeList(draft, kept);
+      DurableFiles.rename(kept, kept.resolveSibling(FORMER + kept.getFileName()));
+      DurableFiles.rename(draft, kept);
+      settleRenewals(group);
+    } else {
+      abandon(draft);
+    }
+  }
+
+  private void settleRenewals(int group) throws IOException {
+    for (Path former : named(group, FORMER)) {
+      Path kept = former.resolveSibling(former.getFileName().toString().substring(FORMER.length()));
+      if (Files.exists(kept)) {
+        discard(group, former);
+      } else {
+        DurableFiles.rename(former, kept);
+      }
+    }
+  }
+
+  private void writeList(Path draft, Path kept) throws IOException {
     Path list = draft.resolve(LIST);
     if (Files.exists(list)) {
       verify(draft);
@@ -70,10 +103,6 @@ public final class Snapshots {
     }
     DurableFiles.sync(Files.writeString(list, listOf(draft) + kept.getFileName()));
     DurableFiles.sync(draft);
-    if (Files.exists(kept)) {
-      discard(group, kept);
-    }
-    DurableFiles.rename(draft, kept);
   }
 
   /**
@@ -109,6 +138,7 @@ public final class Snapshots {
   }
 
   public void deleteDrafts(int group) throws IOException {
+    settleRenewals(group);
     for (Path draft : named(group, DRAFT)) {
       DurableFiles.deleteTree(draft);
     }

@@ -61,6 +61,21 @@ final class ReplicaFiles {
         () -> snapshots.keep(host.group, host.history(), snapshot.index(), draft));
   }
 
+  /** Not under a scrub, which would take the change of files for damage. */
+  CompletableFuture<Void> renew(Path draft, long index) {
+    return inTurn(
+        "Could not renew a snapshot",
+        () -> {
+          if (scrubbing.compareAndSet(false, true)) {
+            snapshots.renew(host.group, host.history(), index, draft);
+            scrubbing.set(false);
+            snapshotBytes = Snapshots.bytesIn(folderOf(index));
+          } else {
+            snapshots.abandon(draft);
+          }
+        });
+  }
+
   CompletableFuture<Void> load(Snapshot snapshot, LogListener listener) {
     return compose(
         "Could not load a snapshot",

@@ -27,6 +27,9 @@ final class SnapshotFetcher {
   /** Long enough for a lender's process to start again. */
   private static final Duration WAIT_FOR_LENDER = Duration.ofSeconds(10);
 
+  /** The leader's snapshot may shrink, and a replica that stands aside would not hear of it. */
+  private static final Duration REFUSAL_LASTS = Duration.ofMinutes(1);
+
   private record Source(NodeId lender, Snapshot snapshot) {}
 
   private final ReplicaHost host;
@@ -52,7 +55,8 @@ final class SnapshotFetcher {
 
   /** Whether the last copy ran out of room, and the next would too. Any thread may ask. */
   boolean lacksRoom() {
-    if (refusedBytes > 0 && fits(refusedBytes)) {
+    boolean isOld = System.nanoTime() - progressNanos > REFUSAL_LASTS.toNanos();
+    if (refusedBytes > 0 && (isOld || fits(refusedBytes))) {
       refusedBytes = 0;
     }
     return refusedBytes > 0;

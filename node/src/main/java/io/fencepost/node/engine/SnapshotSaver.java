@@ -43,6 +43,7 @@ final class SnapshotSaver {
   private final Duty looking;
   private final LongAdder lentParts = new LongAdder();
   private volatile boolean wanted;
+  private volatile boolean stateWantsOne;
   private volatile boolean diskWantsRoom;
   private volatile boolean underWay;
   private volatile boolean cutForRoom;
@@ -59,6 +60,11 @@ final class SnapshotSaver {
 
   /** The log will still reach back to the snapshot before. Any thread may call it. */
   void request() {
+    stateWantsOne = !underWay;
+    want();
+  }
+
+  private void want() {
     if (!underWay && !wanted) {
       wanted = true;
       looking.wake();
@@ -70,7 +76,7 @@ final class SnapshotSaver {
    */
   void freeLog() {
     diskWantsRoom = true;
-    request();
+    want();
   }
 
   /** For each part of a snapshot that is sent. Any thread may call it. */
@@ -104,7 +110,8 @@ final class SnapshotSaver {
     long replayedIndex = host.replica.status().replayedIndex();
     if (!keepsTail && latest != null && host.state().base().index() < latest.index()) {
       host.now(raft -> raft.snapshotSaved(latest, false));
-    } else if (replayedIndex > host.snapshotIndex()) {
+    } else if (replayedIndex > host.snapshotIndex() || isRenewalDue()) {
+      stateWantsOne = false;
       underWay = true;
       host.files.inTurn(
           "Could not begin a snapshot",
@@ -116,10 +123,18 @@ final class SnapshotSaver {
     wanted = false;
   }
 
+  /**
+   * The snapshot may hold files that the state has let go of. No entry comes to a replica that
+   * stands aside or has no leader, so only another snapshot of the same state can free them.
+   */
+  private boolean isRenewalDue() {
+    return stateWantsOne && host.snapshotIndex() > 0;
+  }
+
   private void save(LogListener listener, Path draft, boolean keepsTail) {
     if (!isCurrent(listener)
         || host.feed.isLoading()
-        || host.replica.status().replayedIndex() <= host.snapshotIndex()) {
+        || host.replica.status().replayedIndex() < host.snapshotIndex()) {
       giveUp(draft);
       return;
     }
@@ -141,6 +156,9 @@ final class SnapshotSaver {
   private void keep(LogListener listener, Path draft, Snapshot snapshot, boolean keepsTail) {
     if (!isCurrent(listener)) {
       giveUp(draft);
+      return;
+    } else if (snapshot.index() == host.snapshotIndex()) {
+      host.files.renew(draft, snapshot.index()).thenRun(() -> underWay = false);
       return;
     }
     Consumer<RaftReplica> cut =

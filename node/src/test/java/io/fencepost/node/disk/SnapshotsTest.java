@@ -67,6 +67,17 @@ class SnapshotsTest {
   }
 
   @Test
+  void aRenewalThatACrashCutShortLeavesTheFormerSnapshot() throws IOException {
+    Path kept = keep(0, 5);
+    Files.move(kept, kept.resolveSibling("former-" + kept.getFileName()));
+
+    snapshots.deleteDrafts(0);
+
+    snapshots.verify(kept);
+    assertThat(MoreFiles.listFiles(kept.resolveSibling("."))).hasSize(1);
+  }
+
+  @Test
   void aStartDeletesDraftsAlsoOfGroupsThatTheLogDoesNotKnow() throws IOException {
     Path draft = snapshots.draft(4);
     try (LocalDisk local = new LocalDisk(root)) {

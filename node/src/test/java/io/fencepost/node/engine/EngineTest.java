@@ -189,6 +189,24 @@ class EngineTest {
     assertThat(nodes.folderOn(leader).resolveSibling("replica.damaged")).doesNotExist();
   }
 
+  @Test
+  void aSnapshotIsRenewedThoughNoEntryHasComeSince() throws IOException {
+    found("a");
+    Path saved = nodes.snapshot("a").resolve(Words.FILE);
+    Path former = Files.createLink(root.resolve("former"), saved);
+
+    eventually()
+        .until(
+            () -> {
+              nodes.on("a").log.snapshot();
+              return Files.getAttribute(former, "unix:nlink").equals(1);
+            });
+
+    nodes.stop("a");
+    nodes.start("a");
+    nodes.awaitWords("a", "one");
+  }
+
   /** A folder opens as a file does, and then every read fails. */
   private static void makeUnreadable(Path file) throws IOException {
     Files.delete(file);
