@@ -9,6 +9,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.fencepost.core.base.Settings;
 import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.Stalls;
+import io.fencepost.node.convert.Conversion;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Room;
 import io.fencepost.node.loop.Loops;
@@ -68,6 +69,7 @@ final class LocalEngines implements AutoCloseable {
     Health health =
         new Health(node, root.resolve(node + ".probe"), () -> new Room(1L << 40, 0, false));
     Loops loops = new Loops(1, health.watchdog());
+    Conversion.runIfDue(root.resolve(node), charter, node, () -> {});
     Engine engine =
         Engine.start(
             charter,
