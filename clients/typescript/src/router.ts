@@ -1,3 +1,4 @@
+import { RetryBudget } from "./budget.js";
 import { RefusedError, UnknownOutcomeError } from "./errors.js";
 import { MadeUpKeys } from "./keys.js";
 import { Link, type Fate, type HttpRequest } from "./link.js";
@@ -5,6 +6,9 @@ import { Backoff, type Scope } from "./scope.js";
 
 /** A node waits 3 s for an election, so a copy gets longer than that before another is sent. */
 const PATIENCE_IN_SILENCES = 2.5;
+
+/** So that a node's death, or an election, never makes a call wait for the budget. */
+const COPIES_OUTSIDE_BUDGET = 3;
 
 /** The only refusals that speak for every copy of a write, and not just for the one answered. */
 const SETTLING = new Set(["FENCED", "LOCK_TIMEOUT", "PRECONDITION_FAILED", "BACKLOG_FULL"]);
@@ -31,6 +35,7 @@ export interface Request<T> {
 /** Keeps to one node for as long as that serves, since any node answers for any entity. */
 export class Router {
   readonly #links: readonly Link[];
+  readonly #budget = new RetryBudget();
   #turn: number;
   readonly patienceMs: number;
   readonly keys = new MadeUpKeys();
@@ -63,6 +68,7 @@ export class Router {
     const backoff = new Backoff();
     const troubles = new Map<string, string>();
     let inDoubt = false;
+    let copies = 0;
     let lostCopies = 0;
     let busy: RefusedError | undefined;
     let waitedForLock = false;
@@ -81,6 +87,7 @@ export class Router {
       }
       const result = fate.kind === "answered" && fate.status === 200 && request.read(fate.body);
       if (result !== false && result !== undefined) {
+        this.#budget.served();
         return result;
       }
       const refusal = refusalIn(fate);
@@ -103,6 +110,11 @@ export class Router {
       busy = refusal?.code === "BUSY" ? refusal : undefined;
       this.#leave(link);
       await scope.sleep(backoff.nextMs() + demandedPauseMs(request, fate));
+      // A lease runs, a write must be settled, or a copy may yet be answered.
+      const isBegun = ["commit", "renew"].includes(request.kind) || inDoubt || out.size > 0;
+      if (++copies >= COPIES_OUTSIDE_BUDGET && !isBegun) {
+        await this.#budget.wait(scope);
+      }
     }
 
     const heard = [...troubles].map(([origin, trouble]) => `\n  ${origin}: ${trouble}`).join("");

@@ -4,6 +4,7 @@ import "./support/contract.js";
 
 const harmless = [
   "json",
+  "budget",
   "calls",
   "departments",
   "outcomes",

@@ -5,6 +5,7 @@ import random
 from collections.abc import Callable, Sequence
 from typing import Literal, TypeVar
 
+from ._budget import RetryBudget
 from ._errors import RefusedError, UnknownOutcomeError
 from ._keys import MadeUpKeys
 from ._link import Answer, Copy, Link, NoAnswer
@@ -22,6 +23,9 @@ _Out = dict[asyncio.Task[Answer | NoAnswer], Link]
 # A node waits 3 s for an election, so a copy gets longer than that before another is sent.
 _PATIENCE_IN_SILENCES = 2.5
 
+# So that a node's death, or an election, never makes a call wait for the budget.
+_COPIES_OUTSIDE_BUDGET = 3
+
 # The only refusals that speak for every copy of a write, and not just for the one answered.
 _SETTLING = {"FENCED", "LOCK_TIMEOUT", "PRECONDITION_FAILED", "BACKLOG_FULL"}
 
@@ -35,6 +39,7 @@ class Router:
     def __init__(self, links: Sequence[Link], silence_seconds: float) -> None:
         self._links = links
         self._turn = random.randrange(len(links))
+        self._budget = RetryBudget()
         self.keys = MadeUpKeys()
         self.patience_seconds = _PATIENCE_IN_SILENCES * silence_seconds
 
@@ -60,7 +65,7 @@ class Router:
         pauses = backoff()
         troubles: dict[str, str] = {}
         in_doubt = waited_for_lock = False
-        lost_copies = 0
+        copies = lost_copies = 0
         busy: RefusedError | None = None
 
         while not deadline.is_over() and not (in_doubt and kind == "bare patch"):
@@ -73,6 +78,7 @@ class Router:
             if isinstance(fate, Answer):
                 self.keys.hear(fate.body)
             if isinstance(fate, Answer) and fate.status == 200 and (result := read(fate.body)) is not None:
+                self._budget.served()
                 return result
             refusal = _refusal_in(fate)
             if refusal and (refusal.code in _SETTLING if in_doubt else refusal.code not in PASSING):
@@ -90,6 +96,10 @@ class Router:
             busy = refusal if refusal and refusal.code == "BUSY" else None
             self._leave(link)
             await asyncio.sleep(deadline.cap(next(pauses) + _demanded_pause(kind, fate)))
+            copies += 1
+            # Begun work never waits: a lease runs, a write must be settled, or a copy may yet be answered.
+            if copies >= _COPIES_OUTSIDE_BUDGET and not (kind in ("commit", "renew") or in_doubt or out):
+                await _await_turn(self._budget.ask(), deadline)
 
         heard = "".join(f"\n  {origin}: {trouble}" for origin, trouble in troubles.items())
         if in_doubt:
@@ -109,6 +119,14 @@ class Router:
         """Many calls may fail on one node at once, and must not each move the client on."""
         if self._link() is link:
             self._turn += 1
+
+
+async def _await_turn(turn: asyncio.Future[None], deadline: Deadline) -> None:
+    try:
+        while not turn.done() and not deadline.is_over():
+            await asyncio.wait([turn], timeout=deadline.seconds_left())
+    finally:
+        turn.cancel()
 
 
 async def _first_fate(out: _Out, patience: float | None) -> tuple[Link, Answer | NoAnswer]:
