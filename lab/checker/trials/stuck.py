@@ -131,14 +131,21 @@ def commit(session, entity, value):
             return int(answer.read().split(b":")[1].split(b",")[0].rstrip(b"}\n"))
 
     token = post("lock", '{"lease_ms": 10000}')
-    parts = ",".join(f"{json.dumps(name)}: {value}" for name in session.facts)
-    try:
-        return post("commit", f'{{"token": {token}, "parts": {{{parts}}}}}')
-    except HTTPError as error:
-        session.expect(error.code in (400, 413), True, "undocumented error", entity, error.code)
-        post_release = urllib.request.Request(error.url.replace("/commit", "/release"))
-        DIRECT.open(post_release, f'{{"token": {token}}}'.encode()).close()
-        return None
+    names = list(session.facts)
+    while True:
+        parts = ",".join(f"{json.dumps(name)}: {value}" for name in names)
+        try:
+            return post("commit", f'{{"token": {token}, "parts": {{{parts}}}}}')
+        except HTTPError as error:
+            session.expect(error.code in (400, 413), True, "undocumented error", entity, error.code)
+            # A mapped table may refuse it in advance. The other databases are still to get it.
+            said = error.read().decode()
+            others = [name for name in names if f"'{name}' cannot keep its part" not in said]
+            if others in ([], names):
+                post_release = urllib.request.Request(error.url.replace("/commit", "/release"))
+                DIRECT.open(post_release, f'{{"token": {token}}}'.encode()).close()
+                return None
+            names = others
 
 
 def poison(session, faults, java):

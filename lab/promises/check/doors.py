@@ -218,7 +218,9 @@ class Doors(Drill):
         ward.start()
         self.other_origins()
         self.declare("parking", *names)
-        rejected = self.save("rejected", increment(*names).replace('"op": "increment", "path": "/n", "value": 1', f'"op": "add", "path": "/n", "value": "{VALUE}"'))
+        for name in names:  # No commit can know of this, and the server's complaint quotes the value.
+            self.sql(name, "alter table patients add check (case when entity = 'rejected' then cast(pad as integer) > 0 else true end)")
+        rejected = self.save("rejected", increment(*names, pad=VALUE))
         for name in names:
             rig.undeliverable[name] = 1
             need("the value is rejected", lambda: self.parked(name), 30)

@@ -342,7 +342,7 @@ class ResyncTest {
 
   @Test
   void aDeletionThatWasGivenUpLeavesARowThatMustNotBeLostEither() throws Exception {
-    postgres.execute("CREATE TABLE cribs (id text PRIMARY KEY, n int)");
+    postgres.execute("CREATE TABLE cribs (id text PRIMARY KEY, n int CHECK (n < 9))");
     add(
         "maternity",
         """
@@ -352,7 +352,7 @@ class ResyncTest {
     put("maternity", List.of("kept"), "1");
     postgres.execute(
         "CREATE TABLE stays (crib text REFERENCES cribs)", "INSERT INTO stays VALUES ('kept')");
-    for (Change refused : List.of(Change.delete("maternity"), Change.put("maternity", "\"x\""))) {
+    for (Change refused : List.of(Change.delete("maternity"), Change.put("maternity", "11"))) {
       change(List.of("kept"), refused);
       eventually().until(() -> cluster.statusOf("maternity").parked() == 1);
       String token = "--token=" + client.get("kept").version();

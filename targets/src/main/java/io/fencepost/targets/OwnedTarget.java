@@ -1,5 +1,6 @@
 package io.fencepost.targets;
 
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -209,6 +210,16 @@ public final class OwnedTarget implements Target {
   @Override
   public boolean matches(ByteString part, ByteString held) {
     return fence.matches(part, held);
+  }
+
+  @Override
+  public Optional<String> objectionTo(ByteString part) {
+    return fence.objectionTo(part);
+  }
+
+  @Override
+  public CompletableFuture<?> learnColumns() {
+    return fence.learnColumns();
   }
 
   @Override

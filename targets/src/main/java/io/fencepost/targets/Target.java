@@ -1,5 +1,6 @@
 package io.fencepost.targets;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
@@ -123,6 +124,16 @@ public interface Target extends RowSource, AutoCloseable {
   /** Whether a value that was read back is what writing that part leaves. Either may be empty. */
   default boolean matches(ByteString part, ByteString held) {
     return part.equals(held);
+  }
+
+  /** Why it is sure to reject that part, by what it knows without asking. It quotes no data. */
+  default Optional<String> objectionTo(ByteString part) {
+    return Optional.empty();
+  }
+
+  /** Renews what {@link #objectionTo} goes by, which otherwise lapses within seconds. It only reads. */
+  default CompletableFuture<?> learnColumns() {
+    return CompletableFuture.allOf();
   }
 
   /** Makes those of Fencepost's own tables that are missing, even if they once held tokens. */

@@ -1,5 +1,7 @@
 package io.fencepost.core.patch;
 
+import io.fencepost.core.request.PartCheck;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.StepEvents;
@@ -49,13 +51,15 @@ public final class PatchTurn {
       Result.refused(Code.TOO_LARGE, "The patch would make the record larger than 8 MiB.");
 
   private final Map<String, Integer> databaseIds;
+  private final PartCheck check;
   private final RecordDraft record;
   private final long baseVersion;
   private final List<Result> results = new ArrayList<>();
   private long bytes;
   private long effortBytes;
 
-  private PatchTurn(StoredRecord base, Map<String, Integer> databaseIds) {
+  private PatchTurn(StoredRecord base, Map<String, Integer> databaseIds, PartCheck check) {
+ this.check = check;
     this.databaseIds = databaseIds;
     record = new RecordDraft(base);
     baseVersion = base.getVersion();
@@ -63,8 +67,8 @@ public final class PatchTurn {
 
   /** The n-th patch gets the token {@code firstToken + n}. */
   public static PatchTurn run(
-      StoredRecord base, List<Patch> patches, long firstToken, Map<String, Integer> databaseIds) {
-    PatchTurn turn = new PatchTurn(base, databaseIds);
+      StoredRecord base, List<Patch> patches, long firstToken, Map<String, Integer> databaseIds, PartCheck check) {
+    PatchTurn turn = new PatchTurn(base, databaseIds, check);
     for (int n = 0; n < patches.size() && !turn.isFull(Effort.MAX_BYTES); n++) {
       Effort effort = new Effort(Effort.MAX_BYTES);
       turn.results.add(turn.apply(patches.get(n), firstToken + n, effort));
@@ -75,8 +79,8 @@ public final class PatchTurn {
 
   /** The same, but it ends before the first patch that is costly, and so may have no result. */
   public static PatchTurn runWhileCheap(
-      StoredRecord base, List<Patch> patches, long firstToken, Map<String, Integer> databaseIds) {
-    PatchTurn turn = new PatchTurn(base, databaseIds);
+      StoredRecord base, List<Patch> patches, long firstToken, Map<String, Integer> databaseIds, PartCheck check) {
+    PatchTurn turn = new PatchTurn(base, databaseIds, check);
     for (int n = 0; n < patches.size() && !turn.isFull(CHEAP_TURN_BYTES); n++) {
       Effort effort = new Effort(CHEAP_PATCH_BYTES - patches.get(n).getSerializedSize());
       Result result = turn.apply(patches.get(n), firstToken + n, effort);
@@ -140,6 +144,10 @@ public final class PatchTurn {
         }
       } catch (PatchRefused refused) {
         return Result.refused(refused.code(), refused.detailFor(part.getDatabase()));
+      }
+      Optional<String> objection = check.objectionTo(part.getDatabase(), after);
+      if (objection.isPresent()) {
+        return Result.refused(Code.INVALID, objection.get());
       }
       recordBytes += after.size() - before.size();
       stepBytes += after.size();

@@ -1,5 +1,6 @@
 package io.fencepost.core.port;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
@@ -51,6 +52,11 @@ public interface Databases {
       Consumer<List<Boolean>> answered,
       Consumer<String> failed) {
     failed.accept("It cannot be asked about keys.");
+  }
+
+  /** Why the database is sure to reject that part, as far as is known now. It is for workers. */
+  default Optional<String> objectionTo(Database database, ByteString part) {
+    return Optional.empty();
   }
 
   /** Whether a value that was read is what writing that part leaves. It is for workers. */

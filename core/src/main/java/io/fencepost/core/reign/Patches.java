@@ -1,5 +1,7 @@
 package io.fencepost.core.reign;
 
+import io.fencepost.protocol.Database;
+import io.fencepost.core.request.PartCheck;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.patch.Operations;
@@ -58,6 +60,7 @@ final class Patches implements Turns {
 
   private final Context reign;
   private final Map<String, Integer> databaseIds;
+  private final PartCheck partCheck;
   private final ReceiptBudget receiptBudget;
   private final PatchOutput output;
   private final CostlyTurns costly;
@@ -80,9 +83,9 @@ final class Patches implements Turns {
     receiptBudget = new ReceiptBudget(reign);
     lostReceipts = new LostReceipts(reign);
     costly = new CostlyTurns(reign.ports().nanoClock());
-    databaseIds =
-        reign.state().queues().all().stream()
-            .map(ApplyQueue::database)
+    List<Database> databases = reign.state().queues().all().stream().map(ApplyQueue::database).toList();
+    partCheck = new PartCheck(databases, reign.ports().databases()::objectionTo);
+    databaseIds = databases.stream()
             .collect(Collectors.toUnmodifiableMap(db -> db.getName(), db -> db.getId()));
   }
 
@@ -297,7 +300,7 @@ final class Patches implements Turns {
     Records records = reign.state().records();
     List<Patch> patches = turn.stream().map(waiter -> waiter.call.request().getPatch()).toList();
     Supplier<PatchTurn> work =
-        () -> PatchTurn.runWhileCheap(records.read(lock.entity), patches, firstToken, databaseIds);
+        () -> PatchTurn.runWhileCheap(records.read(lock.entity), patches, firstToken, databaseIds, partCheck);
     reign.ports().workers().run(() -> output.runIfRoom(work), outcome -> ran(lock, turn, outcome));
   }
 
@@ -326,7 +329,7 @@ final class Patches implements Turns {
             .map(waiter -> waiter.call.request().getPatch())
             .toList();
     Supplier<PatchTurn> work =
-        () -> PatchTurn.run(records.read(lock.entity), patches, firstToken, databaseIds);
+        () -> PatchTurn.run(records.read(lock.entity), patches, firstToken, databaseIds, partCheck);
     reign
         .ports()
         .patchers()

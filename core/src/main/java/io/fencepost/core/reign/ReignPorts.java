@@ -1,5 +1,6 @@
 package io.fencepost.core.reign;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.port.Databases;
@@ -131,7 +132,12 @@ final class ReignPorts {
       }
 
       @Override
-      public boolean matches(Database database, ByteString part, ByteString held) {
+  public Optional<String> objectionTo(Database database, ByteString part) {
+    return databases.objectionTo(database, part);
+  }
+
+  @Override
+  public boolean matches(Database database, ByteString part, ByteString held) {
         return databases.matches(database, part, held);
       }
 

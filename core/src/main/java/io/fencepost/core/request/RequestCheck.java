@@ -55,7 +55,13 @@ public final class RequestCheck {
    * @param problem why the request must not reach a shard
    * @param flaw for {@link Call#of(Request, Caller, Verdict)}
    */
-  public record Verdict(Optional<Failure> problem, @Nullable Failure flaw) {}
+  public record Verdict(Optional<Failure> problem, @Nullable Failure flaw) {
+    /** With what the databases' columns have against a commit that is sound otherwise. */
+    public Verdict after(PartCheck check, Commit commit) {
+      Failure unfit = problem.isEmpty() && flaw == null ? check.flawOf(commit) : null;
+      return unfit == null ? this : new Verdict(problem, unfit);
+    }
+  }
 
   public static Optional<Failure> problemWith(Request request) {
     return verdictOn(request).problem();

@@ -1,5 +1,6 @@
 package io.fencepost.core.reign;
 
+import io.fencepost.core.request.PartCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -35,7 +36,7 @@ final class BlankPartTest {
   @Test
   void anotherImportAdoptsTheRowOfTheBlankPartAloneAndUntilThenItIsUnknown() {
     HeldRow row = HeldRow.newBuilder().setValue(VALUE).build();
-    PatchTurn turn = PatchTurn.run(RECORD, List.of(), 9, Map.of());
+    PatchTurn turn = PatchTurn.run(RECORD, List.of(), 9, Map.of(), PartCheck.NONE);
     for (int database = 1; database <= 3; database++) {
       Database described = Database.newBuilder().setId(database).build();
       assertThat(Adoption.of(row, RECORD, described))

@@ -1,5 +1,6 @@
 package io.fencepost.node.shard;
 
+import io.fencepost.core.request.PartCheck;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -63,6 +64,7 @@ final class Surroundings implements AutoCloseable {
   final Health health;
 
   volatile ShardLeaders leaders = ShardLeaders.UNKNOWN;
+  volatile PartCheck partCheck = PartCheck.NONE;
 
   /** Of this opening of the replicas. The node's health goes on to a new one with the next. */
   final FailureLatch latch;
@@ -209,6 +211,16 @@ final class Surroundings implements AutoCloseable {
         listed.stream().filter(it -> probes.misses(it) || isMissedByAPeer(it));
     probes.probeQuiet(Stream.concat(databasesOfLeaders(), missed).toList(), this::probe);
     shareRefusals(listed.stream().filter(connections::has).toList());
+    databasesOfLeaders().filter(it -> it.getJdbc().hasColumns()).distinct().forEach(this::learnColumns);
+  }
+
+  /** One that is paused or away is left in peace, and its parts are then taken unchecked. */
+  private void learnColumns(Database database) {
+    if (!probes.misses(database)) {
+      var unused =
+          isAnyReplicaDeliveringTo(database)
+              .thenAccept(delivering -> { if (delivering) { target(database).learnColumns(); } });
+    }
   }
 
   private void shareRefusals(List<Database> databases) {
@@ -262,7 +274,13 @@ final class Surroundings implements AutoCloseable {
     int threads = Math.max(databases.size(), fetchers.getMaximumPoolSize());
     fetchers.setMaximumPoolSize(threads);
     fetchers.setCorePoolSize(threads);
-    databases.stream().filter(it -> !connections.has(it)).forEach(this::connect);
+    for (Database database : databases) {
+      if (!connections.has(database)) {
+        Target target = target(database);
+        var unused = connect(database).thenCompose(connected -> target.learnColumns());
+      }
+    }
+    partCheck = new PartCheck(databases, (database, part) -> target(database).objectionTo(part));
   }
 
   /** A shard that this node leads goes by its log, which may be ahead of the charter or behind. */
@@ -278,8 +296,8 @@ final class Surroundings implements AutoCloseable {
    * Opens the connection ahead of need, with an empty batch. A process's first takes over a second
    * to load its code, part of it on the shard's thread, just as the node has begun to lead.
    */
-  private void connect(Database database) {
-    target(database).apply(List.of());
+  private CompletableFuture<?> connect(Database database) {
+    return target(database).apply(List.of());
   }
 
   /** Empty batches, so that the way to the databases is compiled before it is needed. */

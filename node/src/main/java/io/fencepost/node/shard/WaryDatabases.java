@@ -1,5 +1,6 @@
 package io.fencepost.node.shard;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Databases;
 import io.fencepost.protocol.Answer;
@@ -64,6 +65,11 @@ record WaryDatabases(Databases real, BooleanSupplier isInTouch, Consumer<Runnabl
       Consumer<List<Boolean>> answered,
       Consumer<String> failed) {
     send(() -> real.mayHaveHad(database, keys, answered, failed));
+  }
+
+  @Override
+  public Optional<String> objectionTo(Database database, ByteString part) {
+    return real.objectionTo(database, part);
   }
 
   @Override

@@ -10,6 +10,14 @@ interface Column {
   /** Its type as the table has it, with its length. */
   String declared();
 
+  /** The same, but for a domain the type beneath it. */
+  default String underlying() {
+    return declared();
+  }
+
+  /** Whether it is NOT NULL. */
+  boolean isRequired();
+
   ValueForm form();
 
   /**

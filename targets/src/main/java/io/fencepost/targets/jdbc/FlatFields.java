@@ -68,24 +68,26 @@ final class FlatFields {
     if (!wanted.isEmpty() && wanted.stream().anyMatch(it -> it.rest().matches())) {
       take(wanted);
     } else if (checkedToken() == JsonToken.START_OBJECT) {
+      Map<String, List<Wanted>> within = byNextName(wanted);
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         parser.nextToken();
-        visit(within(name, wanted));
+        visit(within.getOrDefault(name, List.of()));
       }
     } else if (parser.hasToken(JsonToken.START_ARRAY)) {
+      Map<String, List<Wanted>> within = byNextName(wanted);
       for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
-        visit(within(Integer.toString(index), wanted));
+        visit(within.getOrDefault(Integer.toString(index), List.of()));
       }
     }
   }
 
-  private static List<Wanted> within(String name, List<Wanted> wanted) {
-    return wanted.isEmpty()
-        ? wanted
-        : wanted.stream()
-            .filter(it -> it.rest().matchesProperty(name))
-            .map(it -> new Wanted(it.field(), it.rest().tail()))
-            .toList();
+  private static Map<String, List<Wanted>> byNextName(List<Wanted> wanted) {
+    Map<String, List<Wanted>> byName = new HashMap<>();
+    for (Wanted each : wanted) {
+      byName.computeIfAbsent(each.rest().getMatchingProperty(), name -> new ArrayList<>(1))
+          .add(new Wanted(each.field(), each.rest().tail()));
+    }
+    return byName;
   }
 
   private void take(List<Wanted> wanted) throws IOException, RejectedValue {

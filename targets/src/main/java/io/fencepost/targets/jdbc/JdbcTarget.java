@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
@@ -116,6 +117,7 @@ public final class JdbcTarget implements StampedTarget {
   private final NullKeys nullKeys;
   private final Delivery.Shared deliveries;
   private CompletableFuture<?> lastInTurn = CompletableFuture.allOf();
+  private CompletableFuture<?> learning = CompletableFuture.allOf();
   private final List<String> departmentsWrites;
   private volatile boolean wasTouched;
 
@@ -311,6 +313,24 @@ public final class JdbcTarget implements StampedTarget {
     } catch (RuntimeException | StackOverflowError unreadable) {
       return false;
     }
+  }
+
+  @Override
+  public Optional<String> objectionTo(ByteString part) {
+    return strategy.knownColumns().flatMap(known -> known.objectionTo(part));
+  }
+
+  @Override
+  public synchronized CompletableFuture<?> learnColumns() {
+    if (learning.isDone() && strategy.knownColumns().filter(it -> !it.areFresh()).isPresent()) {
+      learning =
+          calls.submit(
+              connection -> {
+                strategy.learnColumns(connection);
+                return true;
+              });
+    }
+    return learning;
   }
 
   @Override

@@ -50,6 +50,7 @@ final class MappedTable implements WriteStrategy {
   private final Set<String> adopting;
   private final boolean beganEmpty;
   private final AppliedTable applied;
+  private final KnownColumns known;
 
   /** The columns' forms at the latest reading of values, which {@link #matches} is about. */
   private volatile List<ValueForm> forms;
@@ -71,6 +72,7 @@ final class MappedTable implements WriteStrategy {
     beganEmpty = database.getMovedToEmptyTable();
     prefix = mapping.getKeyPrefix();
     fields = columns.values().stream().map(Fields::pointer).toList();
+    known = new KnownColumns(fields, adopting, System::nanoTime);
     forms = Collections.nCopies(fields.size(), ValueForm.Scalar.JSON);
     layout =
         new Layout(
@@ -99,6 +101,16 @@ final class MappedTable implements WriteStrategy {
   @Override
   public Optional<AppliedTable> applied() {
     return Optional.of(applied);
+  }
+
+  @Override
+  public Optional<KnownColumns> knownColumns() {
+    return Optional.of(known);
+  }
+
+  @Override
+  public void learnColumns(Connection connection) throws SQLException {
+    open(connection);
   }
 
   @Override
@@ -393,7 +405,7 @@ final class MappedTable implements WriteStrategy {
 
   /** The query also keeps the table from being altered until the transaction ends. */
   private TableSql open(Connection connection) throws SQLException {
-    return Transactions.of(connection).once(this, TableSql.class, () -> describe(connection));
+    return Transactions.of(connection).once(this, TableSql.class, () -> known.learnFrom(() -> describe(connection)));
   }
 
   private TableSql describe(Connection connection) throws SQLException {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param declared the type as SHOW COLUMNS gives it
  * @param collation of text, and otherwise "" or "binary"
  */
-record MariaDbColumn(String name, String declared, String collation, Encoding encoding)
+record MariaDbColumn(String name, String declared, String collation, boolean isRequired, Encoding encoding)
     implements Column {
   private static final Pattern GENERATED = Pattern.compile("(?i)(VIRTUAL|STORED) GENERATED");
 
@@ -57,7 +57,7 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
   }
 
   /** As SHOW FULL COLUMNS describes a column. */
-  record Description(String declared, String collation, String extra) {}
+  record Description(String declared, String collation, boolean isRequired, String extra) {}
 
   /** MariaDB's JSON is text with a constraint, which only a result's description tells of. */
   static MariaDbColumn of(String name, Description column, boolean isJson) throws SQLException {
@@ -87,7 +87,7 @@ record MariaDbColumn(String name, String declared, String collation, Encoding en
     if (encoding == null) {
       throw Column.unknownType(name, declared);
     }
-    return new MariaDbColumn(name, declared, column.collation(), encoding);
+    return new MariaDbColumn(name, declared, column.collation(), column.isRequired(), encoding);
   }
 
   /** Without its length and attributes. */

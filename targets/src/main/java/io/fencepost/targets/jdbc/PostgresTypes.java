@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import java.util.Objects;
 import io.fencepost.targets.jdbc.PostgresColumn.Encoding;
 import io.fencepost.targets.jdbc.ValueForm.Scalar;
 import java.sql.Connection;
@@ -47,6 +48,7 @@ final class PostgresTypes {
   private static final String ATTRIBUTES =
       """
       SELECT attname, format_type(atttypid, atttypmod) AS declared, atttypmod AS modifier,
+        format_type(nullif(typbasetype, 0), typtypmod) AS beneath, attnotnull,
         attgenerated <> '' AS is_generated, attidentity = 'a' AS is_identity, %s
       FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
       WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum"""
@@ -71,7 +73,7 @@ final class PostgresTypes {
       int modifier) {}
 
   private record Attribute(
-      String name, String declared, boolean isGenerated, boolean isIdentity, Entry type) {}
+      String name, String declared, String underlying, boolean isRequired, boolean isGenerated, boolean isIdentity, Entry type) {}
 
   private final Connection connection;
   private final Map<String, Attribute> columns = new HashMap<>();
@@ -96,7 +98,7 @@ final class PostgresTypes {
       throw Column.unknownType(name, column.declared());
     }
     ValueForm form = type.encoding() == Encoding.MONEY ? money() : type.form();
-    return new PostgresColumn(name, column.declared(), type, form);
+    return new PostgresColumn(name, column.declared(), column.underlying(), column.isRequired(), type, form);
   }
 
   /** The sample has as many digits as any amount, whatever the locale's decimals are. */
@@ -213,6 +215,7 @@ final class PostgresTypes {
             new Attribute(
                 row.getString("attname"),
                 row.getString("declared"),
+Objects.toString(row.getString("beneath"), row.getString("declared")), row.getBoolean("attnotnull"),
                 row.getBoolean("is_generated"),
                 row.getBoolean("is_identity"),
                 entryOf(row, row.getInt("modifier"))));

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc;
 
+import java.time.YearMonth;
+import java.util.Set;
 import com.google.common.base.CharMatcher;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -25,7 +27,44 @@ final class Times {
           "(?:(\\d{4,7}-\\d\\d-\\d\\d)[T ])?(\\d{2,3}:\\d\\d)(?::(\\d\\d)(?:\\.(\\d+))?)?"
               + "(Z|[+-]\\d\\d(?::?\\d\\d){0,2})?( BC)?");
 
+  private static final Pattern DAY = Pattern.compile("(\\d{4,7})-(0\\d|1[0-2])-([0-2]\\d|3[01])( BC)?");
+  private static final Set<String> ENDLESS = Set.of("infinity", "-infinity");
+
+  /** Whether a column's times have an offset. */
+  enum Offset {
+    NONE,
+    ALLOWED,
+    NEEDED
+  }
+
   private Times() {}
+
+  /**
+   * False only if no column of dates reads back so.
+   *
+   * @param mayBeAnyDay whether it may hold a day that the calendar lacks
+   */
+  static boolean mayBeDate(String text, boolean mayBeAnyDay) {
+    Matcher day = DAY.matcher(text);
+    if (!day.matches()) {
+      return ENDLESS.contains(text);
+    }
+    int year = Integer.parseInt(day.group(1));
+    int month = Integer.parseInt(day.group(2));
+    return mayBeAnyDay
+        || (month > 0 && YearMonth.of(day.group(4) == null ? year : 1 - year, month).isValidDay(Integer.parseInt(day.group(3))));
+  }
+
+  /** The same for a column of dates with times, and so many decimals of a second. */
+  static boolean mayBeMoment(String text, int digits, Offset offset, boolean mayBeAnyDay) {
+    Matcher time = TIME.matcher(text);
+    if (!time.matches() || time.group(DATE) == null) {
+      return offset == Offset.NEEDED ? ENDLESS.contains(text) : mayBeDate(text, mayBeAnyDay);
+    }
+    return mayBeDate(time.group(DATE) + Objects.toString(time.group(ERA), ""), mayBeAnyDay)
+        && fractionOf(time).length() <= digits
+        && offset != (time.group(OFFSET) == null ? Offset.NEEDED : Offset.NONE);
+  }
 
   /**
    * Gives every time within the text one spelling. A moment with an offset is given in UTC, since
@@ -76,9 +115,12 @@ final class Times {
     return both + Objects.toString(time.group(ERA), "");
   }
 
+  private static String fractionOf(MatchResult time) {
+    return CharMatcher.is('0').trimTrailingFrom(Objects.toString(time.group(FRACTION), ""));
+  }
+
   private static String timeOfDay(MatchResult time) {
-    String fraction =
-        CharMatcher.is('0').trimTrailingFrom(Objects.toString(time.group(FRACTION), ""));
+    String fraction = fractionOf(time);
     return time.group(MINUTES)
         + ":"
         + Objects.toString(time.group(SECONDS), "00")

@@ -48,6 +48,14 @@ interface WriteStrategy {
     return Optional.empty();
   }
 
+  /** Empty unless it maps columns. */
+  default Optional<KnownColumns> knownColumns() {
+    return Optional.empty();
+  }
+
+  /** Brings those up to date, as every delivery does. */
+  default void learnColumns(Connection connection) throws SQLException {}
+
   /** Begins a transaction's work on the data, once the writes' tokens are locked. */
   RowChanges changes(Connection connection, LockedTokens tokens, List<Write> writes)
       throws SQLException;
