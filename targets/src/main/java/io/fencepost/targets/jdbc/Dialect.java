@@ -101,6 +101,11 @@ interface Dialect {
     statement.setString(index, text);
   }
 
+  /** The same as a parameter of a {@link Step}. */
+  default Object textParameter(String text) throws SQLException {
+    return text;
+  }
+
   /** Right after {@link #beginSnapshot}. */
   void forbidWrites(Connection connection) throws SQLException;
 

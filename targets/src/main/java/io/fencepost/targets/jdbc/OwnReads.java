@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -50,19 +52,32 @@ final class OwnReads {
 
   private static final ByteString NOT_JSON = ByteString.copyFromUtf8("-");
 
+  private static final String SAVEPOINT = "fencepost_read";
+
+  interface Listener {
+    void found(String entity, ByteString row) throws SQLException;
+  }
+
   private final Dialect dialect;
   private final NamedStatement read;
   private final NamedStatement keys;
+  private final String hash;
 
   OwnReads(Dialect dialect, OwnStatements own) {
     this.dialect = dialect;
     read = query("read", own.getRead(), List.of("entity"));
+    hash = ReadBack.hashOf(own.getReadBytes());
     keys = query("keys", own.getKeys(), List.of("after", "limit"));
     checkArgument(keys.parameters().contains("after"), "The keys statement needs :after.");
   }
 
   NamedStatement read() {
     return read;
+  }
+
+  /** Tells its {@code read} from another. */
+  String hash() {
+    return hash;
   }
 
   NamedStatement keys() {
@@ -91,6 +106,34 @@ final class OwnReads {
           }
           return rows;
         });
+  }
+
+  /**
+   * Queues a reading of each entity, which takes no round trip of its own. The listener gets the
+   * texts of all its rows as they are, and must not use the connection.
+   */
+  void queue(Connection connection, List<String> entities, Listener listener) throws SQLException {
+    if (entities.isEmpty()) {
+      return;
+    }
+    read.requireUsable();
+    Consumer<Step> queue = step -> Sql.queue(connection, step.under(Settings.FOR_READS));
+    queue.accept(Step.of("SAVEPOINT " + SAVEPOINT));
+    for (String entity : entities) {
+      List<Object> parameters = Collections.nCopies(read.parameters().size(), dialect.textParameter(entity));
+      queue.accept(
+          Step.of(read.sql(), parameters).then((rows, rowsMet) -> listener.found(entity, textsIn(requireNonNull(rows)))));
+    }
+    queue.accept(Step.of("ROLLBACK TO SAVEPOINT " + SAVEPOINT));
+    queue.accept(Step.of("RELEASE SAVEPOINT " + SAVEPOINT));
+  }
+
+  private static ByteString textsIn(ResultSet rows) throws SQLException {
+    StringBuilder texts = new StringBuilder();
+    while (rows.next()) {
+      texts.append(Objects.toString(rows.getString(1), ""));
+    }
+    return ByteString.copyFromUtf8(texts.toString());
   }
 
   /** Those of one or more entities for which it gives anything. */

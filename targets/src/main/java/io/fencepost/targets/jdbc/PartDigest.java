@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc;
 
+import java.util.Optional;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -70,23 +72,69 @@ final class PartDigest {
     }
   }
 
-  private static boolean matches(ByteBuffer hashes, JsonNode row) {
-    long whole = hashes.getLong();
-    if (!row.isObject() || row.isEmpty() || (whole & OBJECT_BIT) == 0) {
-      return whole == hashOfWhole(row);
+  /** Whether a value is as one of those parts, or each of its fields is as in one of them. */
+  static boolean explain(List<String> digests, ByteString held) {
+    if (digests.stream().anyMatch(it -> since(it, held) == Since.UNCHANGED)) {
+      return true;
     }
+    List<Set<Long>> objects = digests.stream().flatMap(it -> fieldsIn(it).stream()).toList();
+    return objectIn(held)
+        .filter(row -> !row.isEmpty())
+        .filter(row -> row.propertyStream().allMatch(field -> objects.stream().anyMatch(known -> isAsIn(known, field))))
+        .isPresent();
+  }
+
+  /** Whether a part has a field that the earlier value had, and that what is held now lacks. */
+  static boolean bringsBack(String digest, String earlier, ByteString held) {
+    Set<Long> names = fieldsIn(digest).orElseGet(HashSet::new);
+    names.retainAll(fieldsIn(earlier).orElseGet(HashSet::new));
+    names.removeIf(hash -> (hash & ~NAME_BITS) != 0);
+    objectIn(held).ifPresent(row -> row.fieldNames().forEachRemaining(name -> names.remove(hashOfText(name) & NAME_BITS)));
+    return !names.isEmpty();
+  }
+
+  private static Optional<JsonNode> objectIn(ByteString held) {
+    try {
+      return Optional.of(Fields.parse(held.toStringUtf8())).filter(JsonNode::isObject);
+    } catch (RejectedValue unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  /** Empty unless the digest is an object's. */
+  private static Optional<Set<Long>> fieldsIn(String digest) {
+    try {
+      ByteBuffer hashes = ByteBuffer.wrap(Base64.getDecoder().decode(digest));
+      return (hashes.getLong() & OBJECT_BIT) == 0 ? Optional.empty() : Optional.of(fieldsIn(hashes));
+    } catch (IllegalArgumentException | BufferUnderflowException ofNoValue) {
+      return Optional.empty();
+    }
+  }
+
+  /** The hash of each field, and of its name. */
+  private static Set<Long> fieldsIn(ByteBuffer hashes) {
     Set<Long> known = new HashSet<>();
     while (hashes.hasRemaining()) {
       long field = hashes.getLong();
       known.add(field);
       known.add(field & NAME_BITS);
     }
-    return row.propertyStream()
-        .allMatch(
-            it ->
-                it.getValue().isNull()
-                    ? !known.contains(hashOfField(it) & NAME_BITS)
-                    : known.contains(hashOfField(it)));
+    return known;
+  }
+
+  private static boolean matches(ByteBuffer hashes, JsonNode row) {
+    long whole = hashes.getLong();
+    if (!row.isObject() || row.isEmpty() || (whole & OBJECT_BIT) == 0) {
+      return whole == hashOfWhole(row);
+    }
+    Set<Long> known = fieldsIn(hashes);
+    return row.propertyStream().allMatch(field -> isAsIn(known, field));
+  }
+
+  private static boolean isAsIn(Set<Long> known, Map.Entry<String, JsonNode> field) {
+    return field.getValue().isNull()
+        ? !known.contains(hashOfField(field) & NAME_BITS)
+        : known.contains(hashOfField(field));
   }
 
   private static long hashOfWhole(JsonNode value) {

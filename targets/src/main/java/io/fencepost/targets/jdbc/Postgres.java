@@ -213,6 +213,11 @@ record Postgres(String url, String code) implements Dialect {
     statement.setObject(index, requireStorable(text), Types.OTHER);
   }
 
+  @Override
+  public Object textParameter(String text) throws SQLException {
+    return new Untyped(requireStorable(text));
+  }
+
   private static @Nullable String requireStorable(@Nullable String text) throws RejectedValue {
     if (text != null && text.indexOf('\0') >= 0) {
       throw new RejectedValue("PostgreSQL's text cannot hold character 0.");

@@ -114,12 +114,7 @@ final class RowGuard implements RowChanges {
     return Optional.ofNullable(looks.get(write.getEntity()))
         .filter(look -> look.refuses(write))
         .map(
-            look ->
-                Answer.newBuilder()
-                    .setVerdict(Answer.Verdict.ROW_CHANGED)
-                    .setToken(heldToken)
-                    .setMessage(look.why() + " The row was left as it is.")
-                    .build());
+            look -> RowVerdict.refusal(look.why(), heldToken));
   }
 
   @Override

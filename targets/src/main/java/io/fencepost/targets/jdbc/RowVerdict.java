@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.protocol.Answer;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -73,6 +74,14 @@ final class RowVerdict {
       verdict.look(beganEmpty, row, applied, following);
     }
     return verdict;
+  }
+
+  static Answer refusal(String why, long heldToken) {
+    return Answer.newBuilder()
+        .setVerdict(Answer.Verdict.ROW_CHANGED)
+        .setToken(heldToken)
+        .setMessage(why + " The row was left as it is.")
+        .build();
   }
 
   RowDigest found() {

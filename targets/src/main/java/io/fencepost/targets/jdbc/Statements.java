@@ -37,6 +37,7 @@ final class Statements implements WriteStrategy {
   private final @Nullable NamedStatement delete;
   private final @Nullable NamedStatement restore;
   private final @Nullable OwnReads reads;
+  private final boolean isGuarded;
 
   Statements(Dialect dialect, String fenceName, OwnStatements own) {
     this.dialect = dialect;
@@ -47,6 +48,7 @@ final class Statements implements WriteStrategy {
     delete = own.getDelete().isBlank() ? null : NamedStatement.parse(dialect, own.getDelete());
     restore = own.getRestore().isBlank() ? null : NamedStatement.parse(dialect, own.getRestore());
     reads = own.getRead().isBlank() ? null : new OwnReads(dialect, own);
+ isGuarded = !own.getUnguarded();
   }
 
   @Override
@@ -97,10 +99,11 @@ final class Statements implements WriteStrategy {
     Set<String> baseless = withoutImportedRow(connection, tokens, writes);
     Optional<WrittenParts.Notes> notes =
         keepsNotes() ? written.begin(connection, writes) : Optional.empty();
+    ReadGuard guard = reads != null && isGuarded ? new ReadGuard(connection, reads, notes, tokens, writes) : null;
     return new RowChanges() {
       @Override
       public Set<String> doubted() {
-        return Sets.union(withRows, baseless);
+        return Sets.union(Sets.union(withRows, baseless), guard == null ? Set.of() : guard.doubted());
       }
 
       @Override
@@ -111,7 +114,7 @@ final class Statements implements WriteStrategy {
                     .setVerdict(Answer.Verdict.ROW_CHANGED)
                     .setMessage(RowVerdict.LACKS_PART)
                     .build())
-            : Optional.empty();
+            : Optional.ofNullable(guard).flatMap(it -> it.refusal(each, heldToken));
       }
 
       @Override
@@ -121,6 +124,10 @@ final class Statements implements WriteStrategy {
 
       @Override
       public void requireUnchanged(List<Write> some) throws SQLException {
+        if (guard != null) {
+          guard.requireUnchanged(some);
+          return;
+        }
         for (Write each : some) {
           String entity = each.getEntity();
           if (reads != null
@@ -149,9 +156,19 @@ final class Statements implements WriteStrategy {
           runs.add(new StatementRunner.Run(needed, needed.arguments(each)));
         }
         runner.run(connection, runs);
+        if (guard != null) {
+          guard.readBack(withData);
+        }
       }
 
-      /** The department changes its rows itself, so no digest guards them against an update. */
+      @Override
+      public void readBackAgain() throws SQLException {
+        if (guard != null) {
+          guard.readBackAgain();
+        }
+      }
+
+      /** Its notes have a form of their own. */
       @Override
       public SortedMap<String, Applied> finish(List<Write> passed) throws SQLException {
         if (notes.isPresent()) {

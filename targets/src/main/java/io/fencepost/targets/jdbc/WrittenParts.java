@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * token. It goes back with a restore, and so tells what the backup should hold. An earlier
  * version's fence has no column for it, and is used without until that has been added.
  *
- * <p>A note reads {@code token:digest}. After a give-up, a space and the data token follow.
+ * <p>A note reads {@code token:digest}. After a give-up, a space and the data token follow. Last comes the word of a {@link ReadBack}, if there is one.
  */
 final class WrittenParts {
   /** One transaction's view. */
@@ -33,6 +33,9 @@ final class WrittenParts {
     private final Connection connection;
     private final Sql.Reply<Map<String, Entry>> before;
     private final Map<String, ByteString> written = new HashMap<>();
+
+    /** Of the last write of each entity that has one, whether or not that passes. */
+    private final Map<String, Map.Entry<Long, ReadBack>> readBacks = new HashMap<>();
 
     private Notes(Connection connection, List<String> entities) throws SQLException {
       this.connection = connection;
@@ -49,12 +52,29 @@ final class WrittenParts {
       }
     }
 
+    void addReadBack(Write write, ReadBack found) {
+      readBacks.put(write.getEntity(), Map.entry(write.getToken(), found));
+    }
+
+    /** As it was noted before this transaction. */
+    Optional<ReadBack> readBackOf(String entity) throws SQLException {
+      return readBackIn(before.get(), entity);
+    }
+
     /** Takes the writes that have advanced their tokens, each entity's in order. */
     void store(List<Write> passed) throws SQLException {
       Map<String, Long> tokens = new TreeMap<>();
       Map<String, Long> dataTokens = new HashMap<>();
+      Map<String, Optional<ReadBack>> found = new HashMap<>();
+      Sql.flush(connection);
       for (Write write : passed) {
         String entity = write.getEntity();
+        if (write.getKind() != Write.Kind.TOKEN_ONLY) {
+          found.put(entity, Optional.ofNullable(readBacks.get(entity)).filter(it -> it.getKey() == write.getToken()).map(Map.Entry::getValue));
+        } else if (digestOf(entity).isEmpty()) {
+          // The next update will not bring that part again.
+          importedPartOf(write).ifPresent(part -> written.put(entity, part));
+        }
         long noted = dataTokenIn(before.get(), entity).orElse(write.getPrevious());
         dataTokens.put(
             entity, FenceRule.dataTokenAfter(write, dataTokens.getOrDefault(entity, noted)));
@@ -71,14 +91,15 @@ final class WrittenParts {
         if (dataToken < token) {
           digest = Optional.of(digest.orElse(PartDigest.UNKNOWN) + " " + dataToken);
         }
+        String readBack = found.getOrDefault(each.getKey(), readBackOf(each.getKey())).map(it -> " " + it.word()).orElse("");
         digest
-            .map(text -> ByteString.copyFromUtf8(prefixFor(token) + text))
+            .map(text -> ByteString.copyFromUtf8(prefixFor(token) + text + readBack))
             .ifPresent(text -> notes.add(note.setValue(text).build()));
       }
       fence.update(connection, notes, Applied.COLUMN);
     }
 
-    private Optional<String> digestOf(String entity) throws SQLException {
+    Optional<String> digestOf(String entity) throws SQLException {
       ByteString part = written.get(entity);
       return part == null ? digestIn(before.get(), entity) : Optional.of(PartDigest.of(part));
     }
@@ -90,6 +111,11 @@ final class WrittenParts {
 
   WrittenParts(FenceTable fence) {
     this.fence = fence;
+  }
+
+  /** The part as which the entity's row was imported, if this is the first update since. */
+  static Optional<ByteString> importedPartOf(Write write) {
+    return Optional.of(write.getReplaces()).filter(part -> write.hasReplaces() && write.getPrevious() == 0 && !write.getRepair());
   }
 
   /** The statements that add the column. None, if it is there. */
@@ -141,6 +167,10 @@ final class WrittenParts {
 
   private static Optional<String> digestIn(Map<String, Entry> entries, String entity) {
     return wordsIn(entries, entity).findFirst();
+  }
+
+  private static Optional<ReadBack> readBackIn(Map<String, Entry> entries, String entity) {
+    return wordsIn(entries, entity).flatMap(word -> ReadBack.parse(word).stream()).findFirst();
   }
 
   private static Optional<Long> dataTokenIn(Map<String, Entry> entries, String entity) {

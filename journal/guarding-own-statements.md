@@ -1,0 +1,16 @@
+# Guarding a department's own statements
+
+**The problem.** Only tables were [guarded against changes from outside](changed-rows.md), but statements are the only way to keep several rows in a part. A change of telephone number erased an allergy that someone had inserted with SQL ([LC3](bugs/LC3-telephone-number-erases-an-allergy.md)).
+
+| what `read` is compared with before a write | |
+| --- | --- |
+| The previous part, carried in the queue | It doubles the queue, and has the next line's fault |
+| The digest of the previous part, which the fence had already | It takes one read. But a `read` that rounds, sorts or adds a default would park every update |
+| **That digest, and one of what `read` gave right after the write** | Chosen. It takes two reads. The second also shows which fields `read` never gives, which [a restore needs](bugs/LC2-restore-cannot-adopt-a-row-whose-read-lacks-a-field.md) |
+
+The reads travel in the delivery's [pipeline](pipelines.md), behind a savepoint that is rolled back. Within a batch, a row is read once more if another statement has run since, so that a batch does what its updates would do one by one.
+
+**The cost.** In batches of 200 one-row upserts on a crowded machine, an update took MariaDB 293 to 350 µs with the guard and 161 to 175 µs without, in four alternating runs each. On PostgreSQL it took 133 to 185 µs with the guard.
+`"unguarded": true` gives that back, and is for a `read` whose result changes by itself.
+
+**What is left.** `read` locks nothing. Under `READ COMMITTED`, a write can wait for another's open transaction, and then overwrite it. Raising the isolation, as repairs do, would change what the department's procedures see, which the manual promises not to do. Never waiting for a lock would starve a procedure that takes one on purpose. Neither was built.
