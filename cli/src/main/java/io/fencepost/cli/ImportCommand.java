@@ -127,7 +127,7 @@ final class ImportCommand implements Callable<Integer> {
           progress.unfit(),
           DatabaseSpec.givesOnlyTokens(database)
               ? "Add the statements read and keys with `fencepost database set`"
-              : "Repair or delete the rows in the database");
+              : "Each is listed with its reason, which may lie in the row or in the options. Put that right");
       return ExitCode.SOFTWARE;
     }
     // Refused if the database was described anew meanwhile, since its rows may then be others.

@@ -8,6 +8,8 @@ import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.ParkedChain.Reason;
+import io.fencepost.protocol.Withheld;
+import java.util.Optional;
 
 /** An entity's part and its row, as {@code database reconcile} prints and keeps them. */
 final class Sides {
@@ -41,7 +43,12 @@ final class Sides {
       throw new IllegalArgumentException("This database gives no values back. Give --value.");
     }
     return textOf(
-        RowOverlay.of(database, found.getPart(), found.getRow(), found.getUnwrittenColumnsList()));
+        RowOverlay.of(
+            database,
+            found.getPart(),
+            found.getRow(),
+            found.getUnwrittenColumnsList(),
+            withheldOf(found)));
   }
 
   /**
@@ -60,8 +67,8 @@ final class Sides {
     }
     // Nobody has checked that the new columns of a statement began as NULL.
     return hasStatements && isChanged && isRemapped
-        ? RowOverlay.replacesAny(database, found.getPart(), found.getRow())
-        : RowOverlay.erasesAny(database, found.getPart(), found.getRow());
+        ? RowOverlay.replacesAny(database, found.getPart(), found.getRow(), withheldOf(found))
+        : RowOverlay.erasesAny(database, found.getPart(), found.getRow(), withheldOf(found));
   }
 
   /** An earlier version, or the database's own writers, may have left what no commit takes. */
@@ -71,6 +78,10 @@ final class Sides {
           "Nothing was changed: that side is not JSON, or repeats a name, so only you can tell what it means. Give that with --value.");
     }
     return side;
+  }
+
+  private static Optional<Withheld> withheldOf(ComparedEntity found) {
+    return Optional.of(found.getWithheld()).filter(any -> found.hasWithheld());
   }
 
   private static String textOf(ByteString value) {

@@ -1,6 +1,5 @@
 package io.fencepost.targets;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
@@ -11,6 +10,7 @@ import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -131,7 +131,9 @@ public interface Target extends RowSource, AutoCloseable {
     return Optional.empty();
   }
 
-  /** Renews what {@link #objectionTo} goes by, which otherwise lapses within seconds. It only reads. */
+  /**
+   * Renews what {@link #objectionTo} goes by, which otherwise lapses within seconds. It only reads.
+   */
   default CompletableFuture<?> learnColumns() {
     return CompletableFuture.allOf();
   }

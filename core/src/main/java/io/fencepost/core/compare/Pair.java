@@ -257,6 +257,9 @@ public final class Pair {
     if (row.hasValue()) {
       shown.setRow(row.getValue());
     }
+    if (row.hasWithheld()) {
+      shown.setWithheld(row.getWithheld());
+    }
     return (shown.getMessage().isEmpty() ? shown.setMessage(row.getUnfit()) : shown).build();
   }
 

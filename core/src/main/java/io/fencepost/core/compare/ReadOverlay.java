@@ -6,27 +6,37 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import io.fencepost.protocol.OwnStatements;
-import java.util.HashSet;
+import io.fencepost.protocol.Withheld;
+import io.fencepost.protocol.WithheldFields;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Lays what a department's {@code read} gives over a part. At every depth, a field that it does not
- * give is dropped only if the statements show that someone has removed it. Otherwise the field is
- * kept or, where it would have no place, the row is refused.
+ * give is dropped only if the statements, or the reading that followed the last write, show that
+ * someone has removed it. Otherwise the field is kept or, where it would have no place, the row is
+ * refused.
  */
-record ReadOverlay(OwnStatements statements) {
+record ReadOverlay(OwnStatements statements, Optional<Withheld> withheld) {
   private static final String UNCLEAR =
       "Its row lacks fields of its part, and the read statement does not show whether they were removed. Let that name each field that it gives, or select just the column that holds the whole part.";
+
+  private static final String UNPLACED =
+      "An array of its row has changed, and the part has fields within it that the read statement does not give. Let that give them, if only as null.";
 
   /** Changes the part, and returns what stands in its place. */
   JsonNode lay(List<String> path, JsonNode part, JsonNode row) {
     if (!(part instanceof ObjectNode ours) || !row.isObject() || row.isEmpty()) {
-      checkArgument(mayReplace(path, part, row), UNCLEAR);
-      return row;
+      if (mayReplace(path, part, row)) {
+        return row;
+      }
+      checkArgument(withheld.isPresent() && !row.isEmpty(), UNCLEAR);
+      checkArgument(isViewOf(part, row), UNPLACED);
+      return part;
     }
     List<String> given = Lists.newArrayList(row.fieldNames());
     List<String> missing =
@@ -38,7 +48,13 @@ record ReadOverlay(OwnStatements statements) {
     if (scope == ReadScope.WHOLE_VALUE) {
       return row;
     }
-    checkArgument(scope == ReadScope.SOME_FIELDS || missing.isEmpty(), UNCLEAR);
+    if (scope == ReadScope.UNKNOWN && !missing.isEmpty()) {
+      checkArgument(withheld.isPresent(), UNCLEAR);
+      Set<Integer> neverGiven = Set.copyOf(withheld.get().getFieldsList());
+      missing.stream()
+          .filter(name -> !neverGiven.contains(WithheldFields.hashOf(below(path, name))))
+          .forEach(ours::remove);
+    }
     given.forEach(name -> ours.set(name, lay(below(path, name), ours.path(name), row.get(name))));
     return ours;
   }
@@ -48,9 +64,12 @@ record ReadOverlay(OwnStatements statements) {
     if (row.isEmpty()) {
       return wasAllStored(path, part);
     }
-    Set<String> given = namesIn(row, /* withNulls= */ true);
-    Set<String> missing = Sets.difference(namesIn(part, /* withNulls= */ false), given);
+    Set<String> given = WithheldFields.namesIn(row, /* withNulls= */ true);
+    Set<String> missing = WithheldFields.namesLacking(part, row);
     return missing.isEmpty()
+        || withheld
+            .filter(it -> !it.getArraysList().contains(WithheldFields.hashOf(path)))
+            .isPresent()
         || ReadScope.of(statements, path, given, missing) == ReadScope.WHOLE_VALUE;
   }
 
@@ -66,14 +85,22 @@ record ReadOverlay(OwnStatements statements) {
             });
   }
 
-  private static Set<String> namesIn(JsonNode value, boolean withNulls) {
-    Set<String> names = new HashSet<>();
-    value
-        .propertyStream()
-        .filter(it -> withNulls || !it.getValue().isNull())
-        .forEach(it -> names.add(it.getKey()));
-    value.forEach(within -> names.addAll(namesIn(within, withNulls)));
-    return names;
+  /** Whether it is what a {@code read} that leaves fields out gives of that very value. */
+  private static boolean isViewOf(JsonNode part, JsonNode row) {
+    if (row.isObject()) {
+      return part.isObject()
+          && row.propertyStream()
+              .allMatch(
+                  it ->
+                      part.has(it.getKey())
+                          ? isViewOf(part.get(it.getKey()), it.getValue())
+                          : it.getValue().isNull());
+    } else if (row.isArray()) {
+      return part.isArray()
+          && part.size() == row.size()
+          && IntStream.range(0, row.size()).allMatch(i -> isViewOf(part.get(i), row.get(i)));
+    }
+    return part.equals(row);
   }
 
   private static List<String> below(List<String> path, String name) {

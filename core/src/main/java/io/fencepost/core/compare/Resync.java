@@ -102,7 +102,8 @@ public record Resync(CompareRequest request, Database database) {
     row.getUnwrittenColumnsList()
         .forEach(earlier.getJdbcBuilder().getColumnsBuilder()::removeFields);
     try {
-      return pair.holds(RowOverlay.of(earlier.build(), part, row.getValue(), List.of()));
+      return pair.holds(
+          RowOverlay.of(earlier.build(), part, row.getValue(), List.of(), Optional.empty()));
     } catch (IllegalArgumentException unreadable) {
       return false;
     }

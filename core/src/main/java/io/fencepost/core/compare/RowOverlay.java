@@ -15,11 +15,13 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.JsonTrees;
 import io.fencepost.protocol.OwnStatements;
+import io.fencepost.protocol.Withheld;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -37,11 +39,16 @@ public final class RowOverlay {
    * deletes the whole part, and one that is not JSON is returned as it is.
    *
    * @param unwritten columns that were never given their fields, so that a NULL there says nothing
+   * @param withheld what a {@code read} did not give of the last part, if that is known
    * @throws IllegalArgumentException if the part cannot be taken apart, or nothing tells what the
    *     row speaks for. It quotes no data
    */
   public static ByteString of(
-      Database database, ByteString part, ByteString row, Collection<String> unwritten) {
+      Database database,
+      ByteString part,
+      ByteString row,
+      Collection<String> unwritten,
+      Optional<Withheld> withheld) {
     JdbcOptions options = database.getJdbc();
     Map<String, JsonPointer> mapped =
         Maps.transformValues(options.getColumns().getFieldsMap(), JsonTrees::pointer);
@@ -62,7 +69,7 @@ public final class RowOverlay {
       JsonNode kept =
           options.hasColumns()
               ? lay(ours, theirs, fields)
-              : new ReadOverlay(options.getStatements()).lay(List.of(), ours, theirs);
+              : new ReadOverlay(options.getStatements(), withheld).lay(List.of(), ours, theirs);
       return kept == theirs ? row : Json.write(kept);
     } catch (IOException | NumberFormatException unreadable) {
       throw new IllegalArgumentException(
@@ -72,18 +79,24 @@ public final class RowOverlay {
   }
 
   /** Whether that would leave null, or nothing, where the part has a value. */
-  public static boolean erasesAny(Database database, ByteString part, ByteString row) {
-    return changesAny(database, part, row, RowOverlay::isBlank);
+  public static boolean erasesAny(
+      Database database, ByteString part, ByteString row, Optional<Withheld> withheld) {
+    return changesAny(database, part, row, withheld, RowOverlay::isBlank);
   }
 
   /** Whether it would change any value that the part has. */
-  public static boolean replacesAny(Database database, ByteString part, ByteString row) {
-    return changesAny(database, part, row, kept -> true);
+  public static boolean replacesAny(
+      Database database, ByteString part, ByteString row, Optional<Withheld> withheld) {
+    return changesAny(database, part, row, withheld, kept -> true);
   }
 
   /** A row that holds the whole part in one piece has no place that could be unfilled. */
   private static boolean changesAny(
-      Database database, ByteString part, ByteString row, Predicate<JsonNode> into) {
+      Database database,
+      ByteString part,
+      ByteString row,
+      Optional<Withheld> withheld,
+      Predicate<JsonNode> into) {
     OwnStatements own = database.getJdbc().getStatements();
     if (isWhole(database.getJdbc())
         || ReadScope.of(own, List.of(), List.of(), List.of()) == ReadScope.WHOLE_VALUE
@@ -92,7 +105,7 @@ public final class RowOverlay {
       return false;
     }
     try {
-      return changesAny(treeOf(part), treeOf(of(database, part, row, List.of())), into);
+      return changesAny(treeOf(part), treeOf(of(database, part, row, List.of(), withheld)), into);
     } catch (IOException tooLarge) {
       return true;
     }

@@ -1,9 +1,8 @@
 package io.fencepost.core.patch;
 
-import io.fencepost.core.request.PartCheck;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Failures;
+import io.fencepost.core.request.PartCheck;
 import io.fencepost.core.request.StepEvents;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.core.state.Restored;
@@ -21,6 +20,7 @@ import io.fencepost.protocol.StoredRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,7 @@ public final class PatchTurn {
   private long effortBytes;
 
   private PatchTurn(StoredRecord base, Map<String, Integer> databaseIds, PartCheck check) {
- this.check = check;
+    this.check = check;
     this.databaseIds = databaseIds;
     record = new RecordDraft(base);
     baseVersion = base.getVersion();
@@ -67,7 +67,11 @@ public final class PatchTurn {
 
   /** The n-th patch gets the token {@code firstToken + n}. */
   public static PatchTurn run(
-      StoredRecord base, List<Patch> patches, long firstToken, Map<String, Integer> databaseIds, PartCheck check) {
+      StoredRecord base,
+      List<Patch> patches,
+      long firstToken,
+      Map<String, Integer> databaseIds,
+      PartCheck check) {
     PatchTurn turn = new PatchTurn(base, databaseIds, check);
     for (int n = 0; n < patches.size() && !turn.isFull(Effort.MAX_BYTES); n++) {
       Effort effort = new Effort(Effort.MAX_BYTES);
@@ -79,7 +83,11 @@ public final class PatchTurn {
 
   /** The same, but it ends before the first patch that is costly, and so may have no result. */
   public static PatchTurn runWhileCheap(
-      StoredRecord base, List<Patch> patches, long firstToken, Map<String, Integer> databaseIds, PartCheck check) {
+      StoredRecord base,
+      List<Patch> patches,
+      long firstToken,
+      Map<String, Integer> databaseIds,
+      PartCheck check) {
     PatchTurn turn = new PatchTurn(base, databaseIds, check);
     for (int n = 0; n < patches.size() && !turn.isFull(CHEAP_TURN_BYTES); n++) {
       Effort effort = new Effort(CHEAP_PATCH_BYTES - patches.get(n).getSerializedSize());

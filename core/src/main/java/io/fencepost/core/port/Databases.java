@@ -1,6 +1,5 @@
 package io.fencepost.core.port;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
@@ -8,6 +7,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The way to the department databases. */

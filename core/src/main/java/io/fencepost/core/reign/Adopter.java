@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -396,7 +397,13 @@ final class Adopter {
     ByteString part = new RecordDraft(record).value(database.getId());
     try {
       return row.toBuilder()
-          .setValue(RowOverlay.of(database, part, row.getValue(), row.getUnwrittenColumnsList()))
+          .setValue(
+              RowOverlay.of(
+                  database,
+                  part,
+                  row.getValue(),
+                  row.getUnwrittenColumnsList(),
+                  Optional.of(row.getWithheld()).filter(any -> row.hasWithheld())))
           .build();
     } catch (IllegalArgumentException unreadable) {
       return row.toBuilder().setUnfit(String.valueOf(unreadable.getMessage())).build();

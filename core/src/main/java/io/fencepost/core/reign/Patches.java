@@ -1,15 +1,15 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.protocol.Database;
-import io.fencepost.core.request.PartCheck;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.patch.Operations;
 import io.fencepost.core.patch.PatchTurn;
 import io.fencepost.core.request.Call;
+import io.fencepost.core.request.PartCheck;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.Records;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Intent;
 import io.fencepost.protocol.Part;
@@ -83,9 +83,11 @@ final class Patches implements Turns {
     receiptBudget = new ReceiptBudget(reign);
     lostReceipts = new LostReceipts(reign);
     costly = new CostlyTurns(reign.ports().nanoClock());
-    List<Database> databases = reign.state().queues().all().stream().map(ApplyQueue::database).toList();
+    List<Database> databases =
+        reign.state().queues().all().stream().map(ApplyQueue::database).toList();
     partCheck = new PartCheck(databases, reign.ports().databases()::objectionTo);
-    databaseIds = databases.stream()
+    databaseIds =
+        databases.stream()
             .collect(Collectors.toUnmodifiableMap(db -> db.getName(), db -> db.getId()));
   }
 
@@ -300,7 +302,9 @@ final class Patches implements Turns {
     Records records = reign.state().records();
     List<Patch> patches = turn.stream().map(waiter -> waiter.call.request().getPatch()).toList();
     Supplier<PatchTurn> work =
-        () -> PatchTurn.runWhileCheap(records.read(lock.entity), patches, firstToken, databaseIds, partCheck);
+        () ->
+            PatchTurn.runWhileCheap(
+                records.read(lock.entity), patches, firstToken, databaseIds, partCheck);
     reign.ports().workers().run(() -> output.runIfRoom(work), outcome -> ran(lock, turn, outcome));
   }
 

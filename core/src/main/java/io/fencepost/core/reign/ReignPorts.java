@@ -1,6 +1,5 @@
 package io.fencepost.core.reign;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.port.Databases;
@@ -17,6 +16,7 @@ import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Write;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -132,12 +132,12 @@ final class ReignPorts {
       }
 
       @Override
-  public Optional<String> objectionTo(Database database, ByteString part) {
-    return databases.objectionTo(database, part);
-  }
+      public Optional<String> objectionTo(Database database, ByteString part) {
+        return databases.objectionTo(database, part);
+      }
 
-  @Override
-  public boolean matches(Database database, ByteString part, ByteString held) {
+      @Override
+      public boolean matches(Database database, ByteString part, ByteString held) {
         return databases.matches(database, part, held);
       }
 

@@ -21,14 +21,18 @@ import org.jspecify.annotations.Nullable;
  * its entity's later updates. It parses values, so it is not for a shard's thread.
  */
 public final class PartCheck {
-  public static final PartCheck NONE = new PartCheck(List.of(), (database, part) -> Optional.empty());
+  public static final PartCheck NONE =
+      new PartCheck(List.of(), (database, part) -> Optional.empty());
 
   private final Map<String, Database> mapped = new HashMap<>();
   private final BiFunction<Database, ByteString, Optional<String>> objections;
 
-  public PartCheck(List<Database> databases, BiFunction<Database, ByteString, Optional<String>> objections) {
+  public PartCheck(
+      List<Database> databases, BiFunction<Database, ByteString, Optional<String>> objections) {
     this.objections = objections;
-    databases.stream().filter(it -> it.getJdbc().hasColumns()).forEach(it -> mapped.put(it.getName(), it));
+    databases.stream()
+        .filter(it -> it.getJdbc().hasColumns())
+        .forEach(it -> mapped.put(it.getName(), it));
   }
 
   /** An earlier copy may have been saved, before the columns were known. */

@@ -2,11 +2,16 @@ package io.fencepost.core.compare;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import io.fencepost.core.base.Json;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.WithheldFields;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -14,6 +19,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RowOverlayTest {
+  @Test
+  void theReadingAfterTheLastWriteTellsARemovedFieldFromOneThatIsNeverGiven() throws IOException {
+    String backedUp =
+        "{'by':1,'drugs':{'a':1,'b':1},'note':2,'stays':[{'bed':1,'by':1}],'tags':[{'old':1}]}";
+    String last = "{'by':2,'drugs':{'b':1},'stays':[{'bed':1,'by':1}],'tags':[{'new':1}]}";
+    String row = "{'drugs':{'b':1},'stays':[{'bed':1}],'tags':[{'new':1}]}";
+
+    assertThat(adopted(backedUp, last, row))
+        .isEqualTo("{'by':1,'drugs':{'b':1},'stays':[{'bed':1,'by':1}],'tags':[{'new':1}]}");
+    assertThatThrownBy(() -> adopted(backedUp, last, row.replace("'bed':1", "'bed':2")))
+        .hasMessageContaining("An array of its row has changed");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -152,13 +170,32 @@ class RowOverlayTest {
     return database;
   }
 
+  private static String adopted(String part, String last, String row) throws IOException {
+    Database.Builder database = Database.newBuilder();
+    database
+        .getJdbcBuilder()
+        .getStatementsBuilder()
+        .setWrite("CALL put(:value)")
+        .setRead("SELECT get(:entity)");
+    var withheld = WithheldFields.of(Json.parse(quoted(last)), Json.parse(quoted(row)));
+    return RowOverlay.of(
+            database.build(), quoted(part), quoted(row), List.of(), Optional.of(withheld))
+        .toStringUtf8()
+        .replace('"', '\'');
+  }
+
+  private static ByteString quoted(String json) {
+    return ByteString.copyFromUtf8(json.replace('\'', '"'));
+  }
+
   private static String overlay(
       Database.Builder database, String part, String row, String... unwritten) {
     return RowOverlay.of(
             database.build(),
             ByteString.copyFromUtf8(part),
             ByteString.copyFromUtf8(row),
-            List.of(unwritten))
+            List.of(unwritten),
+            Optional.empty())
         .toStringUtf8();
   }
 }

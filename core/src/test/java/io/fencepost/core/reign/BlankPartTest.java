@@ -1,10 +1,10 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.core.request.PartCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.patch.PatchTurn;
+import io.fencepost.core.request.PartCheck;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;

@@ -1,11 +1,11 @@
 package io.fencepost.node.shard;
 
-import io.fencepost.core.request.PartCheck;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Commons;
+import io.fencepost.core.request.PartCheck;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
@@ -211,7 +211,10 @@ final class Surroundings implements AutoCloseable {
         listed.stream().filter(it -> probes.misses(it) || isMissedByAPeer(it));
     probes.probeQuiet(Stream.concat(databasesOfLeaders(), missed).toList(), this::probe);
     shareRefusals(listed.stream().filter(connections::has).toList());
-    databasesOfLeaders().filter(it -> it.getJdbc().hasColumns()).distinct().forEach(this::learnColumns);
+    databasesOfLeaders()
+        .filter(it -> it.getJdbc().hasColumns())
+        .distinct()
+        .forEach(this::learnColumns);
   }
 
   /** One that is paused or away is left in peace, and its parts are then taken unchecked. */
@@ -219,7 +222,12 @@ final class Surroundings implements AutoCloseable {
     if (!probes.misses(database)) {
       var unused =
           isAnyReplicaDeliveringTo(database)
-              .thenAccept(delivering -> { if (delivering) { target(database).learnColumns(); } });
+              .thenAccept(
+                  delivering -> {
+                    if (delivering) {
+                      target(database).learnColumns();
+                    }
+                  });
     }
   }
 

@@ -1,6 +1,5 @@
 package io.fencepost.node.shard;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Databases;
 import io.fencepost.protocol.Answer;
@@ -9,6 +8,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;

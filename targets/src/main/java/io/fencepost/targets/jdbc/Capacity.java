@@ -15,9 +15,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * What a column's type can hold at all. A write counts only if the column then holds the {@linkplain
- * ValueForm#same same} value, so no trigger, mode or setting lets a field pass that is beyond this.
- * In any doubt, a field may fit.
+ * What a column's type can hold at all. A write counts only if the column then holds the
+ * {@linkplain ValueForm#same same} value, so no trigger, mode or setting lets a field pass that is
+ * beyond this. In any doubt, a field may fit.
  *
  * @param limit what it keeps, in words
  * @param mayFit takes a field that is not null
@@ -27,7 +27,8 @@ record Capacity(String limit, Predicate<JsonNode> mayFit) {
       Pattern.compile(
           "(?<name>[a-z ]+?)(\\((?<size>\\d{1,9})(,(?<scale>-?\\d{1,4}))?\\))?"
               + "(?<unsigned> unsigned)?( zerofill)?(?<zone> with(out)? time zone)?");
-  private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+  private static final Pattern UUID =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final Map<String, Integer> BITS =
       Map.of("tinyint", 8, "smallint", 16, "mediumint", 24, "int", 32, "integer", 32, "bigint", 64);
 
@@ -55,8 +56,11 @@ record Capacity(String limit, Predicate<JsonNode> mayFit) {
           case "char", "varchar", "character", "character varying" ->
               isText && size != null ? ofText(Integer.parseInt(size)) : null;
           case "real", "float" -> size == null ? ofFloats(form, "7", Capacity::asFloat) : null;
-          case "double", "double precision" -> size == null ? ofFloats(form, "15", Capacity::asDouble) : null;
-          case "uuid" -> new Capacity("a UUID with its dashes", field -> UUID.matcher(field.asText()).matches());
+          case "double", "double precision" ->
+              size == null ? ofFloats(form, "15", Capacity::asDouble) : null;
+          case "uuid" ->
+              new Capacity(
+                  "a UUID with its dashes", field -> UUID.matcher(field.asText()).matches());
           default -> null;
         });
   }
@@ -66,33 +70,43 @@ record Capacity(String limit, Predicate<JsonNode> mayFit) {
     Integer bits = BITS.get(name);
     if (bits != null) {
       BigInteger count = BigInteger.ONE.shiftLeft(bits);
-      BigInteger least = type.group("unsigned") == null ? count.shiftRight(1).negate() : BigInteger.ZERO;
+      BigInteger least =
+          type.group("unsigned") == null ? count.shiftRight(1).negate() : BigInteger.ZERO;
       BigInteger most = least.add(count).subtract(BigInteger.ONE);
       return Optional.of(between(new BigDecimal(least), new BigDecimal(most), 0));
     } else if (name.equals("boolean")) {
-      return Optional.of(new Capacity("true or false", between(BigDecimal.ZERO, BigDecimal.ONE, 0).mayFit));
+      return Optional.of(
+          new Capacity("true or false", between(BigDecimal.ZERO, BigDecimal.ONE, 0).mayFit));
     } else if (!name.equals("numeric") && !name.equals("decimal")) {
       return Optional.empty();
     } else if (type.group("scale") == null) {
       return Optional.of(ofNumbers("numbers", (field, number) -> true));
     }
     int scale = Integer.parseInt(type.group("scale"));
-    BigInteger nines = BigInteger.TEN.pow(Integer.parseInt(type.group("size"))).subtract(BigInteger.ONE);
+    BigInteger nines =
+        BigInteger.TEN.pow(Integer.parseInt(type.group("size"))).subtract(BigInteger.ONE);
     BigDecimal most = new BigDecimal(nines, scale);
-    return Optional.of(between(type.group("unsigned") == null ? most.negate() : BigDecimal.ZERO, most, scale));
+    return Optional.of(
+        between(type.group("unsigned") == null ? most.negate() : BigDecimal.ZERO, most, scale));
   }
 
   private static Capacity between(BigDecimal least, BigDecimal most, int scale) {
     return ofNumbers(
         "numbers from %s to %s, in steps of %s"
-            .formatted(least.toPlainString(), most.toPlainString(), BigDecimal.valueOf(1, scale).toPlainString()),
+            .formatted(
+                least.toPlainString(),
+                most.toPlainString(),
+                BigDecimal.valueOf(1, scale).toPlainString()),
         (field, number) ->
             number.compareTo(least) >= 0
                 && number.compareTo(most) <= 0
-                && (number.signum() == 0 || number.scale() <= scale || number.stripTrailingZeros().scale() <= scale));
+                && (number.signum() == 0
+                    || number.scale() <= scale
+                    || number.stripTrailingZeros().scale() <= scale));
   }
 
-  private static Capacity ofFloats(ValueForm form, String digits, Function<BigDecimal, String> stored) {
+  private static Capacity ofFloats(
+      ValueForm form, String digits, Function<BigDecimal, String> stored) {
     return ofNumbers(
         "numbers of about " + digits + " digits",
         (field, number) -> {
@@ -131,7 +145,9 @@ record Capacity(String limit, Predicate<JsonNode> mayFit) {
         "at most " + length + " characters",
         field -> {
           String text = field.asText();
-          return field.isBoolean() || text.startsWith("{\"$") || text.codePointCount(0, text.length()) <= length;
+          return field.isBoolean()
+              || text.startsWith("{\"$")
+              || text.codePointCount(0, text.length()) <= length;
         });
   }
 
@@ -139,15 +155,20 @@ record Capacity(String limit, Predicate<JsonNode> mayFit) {
     String zone = type.group("zone");
     if (type.group("name").equals("date")) {
       return Optional.of(
-          new Capacity("dates such as 2027-01-31", field -> Times.mayBeDate(Times.normalize(field.asText()), mayHoldAnyDay)));
+          new Capacity(
+              "dates such as 2027-01-31",
+              field -> Times.mayBeDate(Times.normalize(field.asText()), mayHoldAnyDay)));
     } else if (!Set.of("timestamp", "datetime").contains(type.group("name"))) {
       return Optional.empty();
     }
-    int digits = type.group("size") != null ? Integer.parseInt(type.group("size")) : zone == null ? 0 : 6;
+    int digits =
+        type.group("size") != null ? Integer.parseInt(type.group("size")) : zone == null ? 0 : 6;
     Times.Offset offset =
         " with time zone".equals(zone)
             ? Times.Offset.NEEDED
-            : zone == null && type.group("name").equals("timestamp") ? Times.Offset.ALLOWED : Times.Offset.NONE;
+            : zone == null && type.group("name").equals("timestamp")
+                ? Times.Offset.ALLOWED
+                : Times.Offset.NONE;
     return Optional.of(
         new Capacity(
             "times such as 2027-01-31T10:30:00%s, with at most %d decimals of a second"

@@ -84,7 +84,8 @@ final class FlatFields {
   private static Map<String, List<Wanted>> byNextName(List<Wanted> wanted) {
     Map<String, List<Wanted>> byName = new HashMap<>();
     for (Wanted each : wanted) {
-      byName.computeIfAbsent(each.rest().getMatchingProperty(), name -> new ArrayList<>(1))
+      byName
+          .computeIfAbsent(each.rest().getMatchingProperty(), name -> new ArrayList<>(1))
           .add(new Wanted(each.field(), each.rest().tail()));
     }
     return byName;

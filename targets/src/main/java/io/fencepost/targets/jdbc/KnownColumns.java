@@ -3,8 +3,8 @@ package io.fencepost.targets.jdbc;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
-import java.sql.SQLException;
 import com.google.protobuf.ByteString;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +25,8 @@ final class KnownColumns {
   private record Rule(Column column, JsonPointer field, Optional<Capacity> capacity) {
     Optional<String> limitAgainst(JsonNode value) {
       return value.isNull()
-          ? Optional.of("no null, so the field must have a value").filter(any -> column.isRequired())
+          ? Optional.of("no null, so the field must have a value")
+              .filter(any -> column.isRequired())
           : capacity.filter(it -> !it.mayFit().test(value)).map(Capacity::limit);
     }
   }
@@ -58,7 +59,9 @@ final class KnownColumns {
   synchronized void note(long nanos, List<? extends Column> columns) {
     Look before = latest;
     if (nanos - before.nanos >= 0) {
-      latest = new Look(nanos, columns, columns.equals(before.columns) ? before.rules : rulesFor(columns));
+      latest =
+          new Look(
+              nanos, columns, columns.equals(before.columns) ? before.rules : rulesFor(columns));
     }
   }
 
@@ -69,11 +72,14 @@ final class KnownColumns {
   /** Why the table is sure to reject that part. It quotes no data. */
   Optional<String> objectionTo(ByteString part) {
     Look look = latest;
-    if (part.isEmpty() || look.rules.isEmpty() || nanoClock.getAsLong() - look.nanos >= TRUSTED_NANOS) {
+    if (part.isEmpty()
+        || look.rules.isEmpty()
+        || nanoClock.getAsLong() - look.nanos >= TRUSTED_NANOS) {
       return Optional.empty();
     }
     try {
-      List<JsonNode> values = FlatFields.of(part.toStringUtf8(), Lists.transform(look.rules, Rule::field));
+      List<JsonNode> values =
+          FlatFields.of(part.toStringUtf8(), Lists.transform(look.rules, Rule::field));
       for (int i = 0; i < values.size(); i++) {
         Rule rule = look.rules.get(i);
         Optional<String> limit = rule.limitAgainst(values.get(i));

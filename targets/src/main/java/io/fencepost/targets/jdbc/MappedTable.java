@@ -405,7 +405,8 @@ final class MappedTable implements WriteStrategy {
 
   /** The query also keeps the table from being altered until the transaction ends. */
   private TableSql open(Connection connection) throws SQLException {
-    return Transactions.of(connection).once(this, TableSql.class, () -> known.learnFrom(() -> describe(connection)));
+    return Transactions.of(connection)
+        .once(this, TableSql.class, () -> known.learnFrom(() -> describe(connection)));
   }
 
   private TableSql describe(Connection connection) throws SQLException {

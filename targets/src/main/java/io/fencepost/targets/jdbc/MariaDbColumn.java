@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param declared the type as SHOW COLUMNS gives it
  * @param collation of text, and otherwise "" or "binary"
  */
-record MariaDbColumn(String name, String declared, String collation, boolean isRequired, Encoding encoding)
+record MariaDbColumn(
+    String name, String declared, String collation, boolean isRequired, Encoding encoding)
     implements Column {
   private static final Pattern GENERATED = Pattern.compile("(?i)(VIRTUAL|STORED) GENERATED");
 

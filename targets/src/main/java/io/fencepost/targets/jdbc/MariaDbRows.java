@@ -307,7 +307,8 @@ final class MariaDbRows implements TableSql {
                 new Description(
                     row.getString("Type"),
                     Objects.toString(row.getString("Collation"), ""),
-                    row.getString("Null").equals("NO"), row.getString("Extra"))));
+                    row.getString("Null").equals("NO"),
+                    row.getString("Extra"))));
     return Sql.onceAnswered(connection, described);
   }
 

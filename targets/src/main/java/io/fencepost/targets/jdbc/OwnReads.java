@@ -1,8 +1,7 @@
 package io.fencepost.targets.jdbc;
 
-import static java.util.Objects.requireNonNull;
-import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -120,9 +120,11 @@ final class OwnReads {
     Consumer<Step> queue = step -> Sql.queue(connection, step.under(Settings.FOR_READS));
     queue.accept(Step.of("SAVEPOINT " + SAVEPOINT));
     for (String entity : entities) {
-      List<Object> parameters = Collections.nCopies(read.parameters().size(), dialect.textParameter(entity));
+      List<Object> parameters =
+          Collections.nCopies(read.parameters().size(), dialect.textParameter(entity));
       queue.accept(
-          Step.of(read.sql(), parameters).then((rows, rowsMet) -> listener.found(entity, textsIn(requireNonNull(rows)))));
+          Step.of(read.sql(), parameters)
+              .then((rows, rowsMet) -> listener.found(entity, textsIn(requireNonNull(rows)))));
     }
     queue.accept(Step.of("ROLLBACK TO SAVEPOINT " + SAVEPOINT));
     queue.accept(Step.of("RELEASE SAVEPOINT " + SAVEPOINT));

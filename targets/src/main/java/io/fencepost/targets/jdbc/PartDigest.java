@@ -1,7 +1,5 @@
 package io.fencepost.targets.jdbc;
 
-import java.util.Optional;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,7 +10,9 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -80,7 +80,10 @@ final class PartDigest {
     List<Set<Long>> objects = digests.stream().flatMap(it -> fieldsIn(it).stream()).toList();
     return objectIn(held)
         .filter(row -> !row.isEmpty())
-        .filter(row -> row.propertyStream().allMatch(field -> objects.stream().anyMatch(known -> isAsIn(known, field))))
+        .filter(
+            row ->
+                row.propertyStream()
+                    .allMatch(field -> objects.stream().anyMatch(known -> isAsIn(known, field))))
         .isPresent();
   }
 
@@ -89,7 +92,11 @@ final class PartDigest {
     Set<Long> names = fieldsIn(digest).orElseGet(HashSet::new);
     names.retainAll(fieldsIn(earlier).orElseGet(HashSet::new));
     names.removeIf(hash -> (hash & ~NAME_BITS) != 0);
-    objectIn(held).ifPresent(row -> row.fieldNames().forEachRemaining(name -> names.remove(hashOfText(name) & NAME_BITS)));
+    objectIn(held)
+        .ifPresent(
+            row ->
+                row.fieldNames()
+                    .forEachRemaining(name -> names.remove(hashOfText(name) & NAME_BITS)));
     return !names.isEmpty();
   }
 
@@ -105,7 +112,9 @@ final class PartDigest {
   private static Optional<Set<Long>> fieldsIn(String digest) {
     try {
       ByteBuffer hashes = ByteBuffer.wrap(Base64.getDecoder().decode(digest));
-      return (hashes.getLong() & OBJECT_BIT) == 0 ? Optional.empty() : Optional.of(fieldsIn(hashes));
+      return (hashes.getLong() & OBJECT_BIT) == 0
+          ? Optional.empty()
+          : Optional.of(fieldsIn(hashes));
     } catch (IllegalArgumentException | BufferUnderflowException ofNoValue) {
       return Optional.empty();
     }

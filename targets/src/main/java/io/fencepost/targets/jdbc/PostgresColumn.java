@@ -14,7 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param declared the type as the table has it, with its length
  */
-record PostgresColumn(String name, String declared, String underlying, boolean isRequired, PostgresTypes.Type type, ValueForm form)
+record PostgresColumn(
+    String name,
+    String declared,
+    String underlying,
+    boolean isRequired,
+    PostgresTypes.Type type,
+    ValueForm form)
     implements Column {
   /** A longer one is not fetched. jsonb's spaces make a value longer than it is in a part. */
   private static final int MAX_CHARS = 2 * Limits.MAX_PART_BYTES;

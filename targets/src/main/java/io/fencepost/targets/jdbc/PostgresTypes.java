@@ -1,6 +1,5 @@
 package io.fencepost.targets.jdbc;
 
-import java.util.Objects;
 import io.fencepost.targets.jdbc.PostgresColumn.Encoding;
 import io.fencepost.targets.jdbc.ValueForm.Scalar;
 import java.sql.Connection;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +73,13 @@ final class PostgresTypes {
       int modifier) {}
 
   private record Attribute(
-      String name, String declared, String underlying, boolean isRequired, boolean isGenerated, boolean isIdentity, Entry type) {}
+      String name,
+      String declared,
+      String underlying,
+      boolean isRequired,
+      boolean isGenerated,
+      boolean isIdentity,
+      Entry type) {}
 
   private final Connection connection;
   private final Map<String, Attribute> columns = new HashMap<>();
@@ -98,7 +104,8 @@ final class PostgresTypes {
       throw Column.unknownType(name, column.declared());
     }
     ValueForm form = type.encoding() == Encoding.MONEY ? money() : type.form();
-    return new PostgresColumn(name, column.declared(), column.underlying(), column.isRequired(), type, form);
+    return new PostgresColumn(
+        name, column.declared(), column.underlying(), column.isRequired(), type, form);
   }
 
   /** The sample has as many digits as any amount, whatever the locale's decimals are. */
@@ -215,7 +222,8 @@ final class PostgresTypes {
             new Attribute(
                 row.getString("attname"),
                 row.getString("declared"),
-Objects.toString(row.getString("beneath"), row.getString("declared")), row.getBoolean("attnotnull"),
+                Objects.toString(row.getString("beneath"), row.getString("declared")),
+                row.getBoolean("attnotnull"),
                 row.getBoolean("is_generated"),
                 row.getBoolean("is_identity"),
                 entryOf(row, row.getInt("modifier"))));

@@ -3,6 +3,10 @@ package io.fencepost.targets.jdbc;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fencepost.protocol.Withheld;
+import io.fencepost.protocol.WithheldFields;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 
@@ -15,12 +19,15 @@ import java.util.Optional;
  * @param statement the {@link #hashOf} the statement that was run
  * @param exact that of its answer
  * @param digest the answer's {@link PartDigest}
+ * @param withheld empty if either value cannot be taken apart, or too many fields are lacking
  */
-record ReadBack(String statement, String exact, String digest) {
+record ReadBack(String statement, String exact, String digest, Optional<Withheld> withheld) {
+  private static final int MAX_WITHHELD_BYTES = 4_000;
+
   private static final String MARK = "=";
 
-  static ReadBack of(String statement, ByteString row) {
-    return new ReadBack(statement, hashOf(row), PartDigest.of(row));
+  static ReadBack of(String statement, ByteString part, ByteString row) {
+    return new ReadBack(statement, hashOf(row), PartDigest.of(row), withheldOf(part, row));
   }
 
   /** Empty unless {@link #word} has made it. */
@@ -28,7 +35,12 @@ record ReadBack(String statement, String exact, String digest) {
     List<String> pieces = Splitter.on(':').splitToList(word);
     return pieces.size() < 4 || !pieces.get(0).equals(MARK)
         ? Optional.empty()
-        : Optional.of(new ReadBack(pieces.get(1), pieces.get(2), pieces.get(3)));
+        : Optional.of(
+            new ReadBack(
+                pieces.get(1),
+                pieces.get(2),
+                pieces.get(3),
+                pieces.stream().skip(4).findFirst().flatMap(ReadBack::decode)));
   }
 
   static String hashOf(ByteString text) {
@@ -36,6 +48,28 @@ record ReadBack(String statement, String exact, String digest) {
   }
 
   String word() {
-    return String.join(":", MARK, statement, exact, digest);
+    return String.join(":", MARK, statement, exact, digest)
+        + withheld.map(it -> ":" + Base64.getEncoder().encodeToString(it.toByteArray())).orElse("");
+  }
+
+  private static Optional<Withheld> withheldOf(ByteString part, ByteString row) {
+    try {
+      return part.isEmpty() || row.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+                  WithheldFields.of(
+                      Fields.parse(part.toStringUtf8()), Fields.parse(row.toStringUtf8())))
+              .filter(it -> it.getSerializedSize() <= MAX_WITHHELD_BYTES);
+    } catch (RejectedValue unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<Withheld> decode(String text) {
+    try {
+      return Optional.of(Withheld.parseFrom(Base64.getDecoder().decode(text)));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException garbled) {
+      return Optional.empty();
+    }
   }
 }

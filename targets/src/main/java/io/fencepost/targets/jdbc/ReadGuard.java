@@ -44,7 +44,12 @@ final class ReadGuard {
   private final Map<String, Write> lastWritten = new LinkedHashMap<>();
 
   /** Reads the rows that the writes may change. Their tokens are locked already. */
-  ReadGuard(Connection connection, OwnReads reads, Optional<WrittenParts.Notes> notes, LockedTokens tokens, List<Write> writes)
+  ReadGuard(
+      Connection connection,
+      OwnReads reads,
+      Optional<WrittenParts.Notes> notes,
+      LockedTokens tokens,
+      List<Write> writes)
       throws SQLException {
     this.connection = connection;
     this.reads = reads;
@@ -52,10 +57,16 @@ final class ReadGuard {
     Map<String, Due> due = new LinkedHashMap<>();
     for (List<Write> chain : writes.stream().collect(groupingBy(Write::getEntity)).values()) {
       long held = tokens.of(chain.get(0).getEntity());
-      dueAmong(chain.stream().dropWhile(it -> it.getPrevious() != held && it.getKind() != Write.Kind.RESTORE).toList())
+      dueAmong(
+              chain.stream()
+                  .dropWhile(it -> it.getPrevious() != held && it.getKind() != Write.Kind.RESTORE)
+                  .toList())
           .ifPresent(it -> due.put(it.write().getEntity(), it));
     }
-    reads.queue(connection, List.copyOf(due.keySet()), (entity, row) -> judge(requireNonNull(due.get(entity)), row));
+    reads.queue(
+        connection,
+        List.copyOf(due.keySet()),
+        (entity, row) -> judge(requireNonNull(due.get(entity)), row));
     Sql.flush(connection);
   }
 
@@ -73,7 +84,11 @@ final class ReadGuard {
   void requireUnchanged(List<Write> writes) throws SQLException {
     reads.queue(
         connection,
-        writes.stream().filter(it -> it.getKind() != Write.Kind.TOKEN_ONLY).map(Write::getEntity).filter(lastSeen::containsKey).toList(),
+        writes.stream()
+            .filter(it -> it.getKind() != Write.Kind.TOKEN_ONLY)
+            .map(Write::getEntity)
+            .filter(lastSeen::containsKey)
+            .toList(),
         (entity, row) -> {
           if (!ReadBack.hashOf(row).equals(lastSeen.get(entity))) {
             throw new Entangled(Entangled.By.ROW);
@@ -85,7 +100,10 @@ final class ReadGuard {
   void readBack(List<Write> written) throws SQLException {
     Map<String, Write> byEntity = Maps.uniqueIndex(written, Write::getEntity);
     lastWritten.putAll(byEntity);
-    reads.queue(connection, Lists.transform(written, Write::getEntity), (entity, row) -> note(requireNonNull(byEntity.get(entity)), row));
+    reads.queue(
+        connection,
+        Lists.transform(written, Write::getEntity),
+        (entity, row) -> note(requireNonNull(byEntity.get(entity)), row));
   }
 
   /** Deferred triggers belong to the write that has set them off. */
@@ -94,7 +112,11 @@ final class ReadGuard {
   }
 
   private Optional<Due> dueAmong(List<Write> following) throws SQLException {
-    Write next = following.stream().filter(it -> it.getKind() != Write.Kind.TOKEN_ONLY).findFirst().orElse(null);
+    Write next =
+        following.stream()
+            .filter(it -> it.getKind() != Write.Kind.TOKEN_ONLY)
+            .findFirst()
+            .orElse(null);
     if (next == null) {
       return Optional.empty();
     }
@@ -141,11 +163,12 @@ final class ReadGuard {
       // Another statement may give fewer fields, or read a table that is still empty.
       return !row.isEmpty() && !PartDigest.explain(witnesses, row);
     }
-    return !PartDigest.explain(witnesses, row) || PartDigest.bringsBack(wanted, readBack.digest(), row);
+    return !PartDigest.explain(witnesses, row)
+        || PartDigest.bringsBack(wanted, readBack.digest(), row);
   }
 
   private void note(Write write, ByteString row) {
-    ReadBack found = ReadBack.of(reads.hash(), row);
+    ReadBack found = ReadBack.of(reads.hash(), write.getValue(), row);
     lastSeen.put(write.getEntity(), found.exact());
     notes.ifPresent(it -> it.addReadBack(write, found));
   }

@@ -113,8 +113,7 @@ final class RowGuard implements RowChanges {
   public Optional<Answer> refusal(Write write, long heldToken) {
     return Optional.ofNullable(looks.get(write.getEntity()))
         .filter(look -> look.refuses(write))
-        .map(
-            look -> RowVerdict.refusal(look.why(), heldToken));
+        .map(look -> RowVerdict.refusal(look.why(), heldToken));
   }
 
   @Override

@@ -1,10 +1,10 @@
 package io.fencepost.targets.jdbc;
 
-import io.fencepost.protocol.Answer;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.RowDigest.Cell;

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class Statements implements WriteStrategy {
   private static final String UNREADABLE =
       "Its tokens can be read back. To import or verify its parts, add the statements read and keys.";
+  private static final String UNGUARDED =
+      "It is unguarded, so updates overwrite changes from outside. After a restore of the cluster, a row that lacks fields of its part is adopted only if the read statement itself names each field that it gives.";
+  private static final String WITHHOLDS =
+      "The read statement leaves out fields that parts have within arrays. After a restore of the cluster, a row in which such an array has changed cannot be adopted. Let it give those fields, or move them out of the array.";
   private static final int FIRST_KEYS = 1_000;
 
   private final StatementRunner runner;
@@ -48,7 +52,7 @@ final class Statements implements WriteStrategy {
     delete = own.getDelete().isBlank() ? null : NamedStatement.parse(dialect, own.getDelete());
     restore = own.getRestore().isBlank() ? null : NamedStatement.parse(dialect, own.getRestore());
     reads = own.getRead().isBlank() ? null : new OwnReads(dialect, own);
- isGuarded = !own.getUnguarded();
+    isGuarded = !own.getUnguarded();
   }
 
   @Override
@@ -99,11 +103,13 @@ final class Statements implements WriteStrategy {
     Set<String> baseless = withoutImportedRow(connection, tokens, writes);
     Optional<WrittenParts.Notes> notes =
         keepsNotes() ? written.begin(connection, writes) : Optional.empty();
-    ReadGuard guard = reads != null && isGuarded ? new ReadGuard(connection, reads, notes, tokens, writes) : null;
+    ReadGuard guard =
+        reads != null && isGuarded ? new ReadGuard(connection, reads, notes, tokens, writes) : null;
     return new RowChanges() {
       @Override
       public Set<String> doubted() {
-        return Sets.union(Sets.union(withRows, baseless), guard == null ? Set.of() : guard.doubted());
+        return Sets.union(
+            Sets.union(withRows, baseless), guard == null ? Set.of() : guard.doubted());
       }
 
       @Override
@@ -191,7 +197,7 @@ final class Statements implements WriteStrategy {
       throws SQLException {
     List<HeldRow> tokens = fence.readEach(connection, entities, false);
     return withValues && reads != null
-        ? written.judge(connection, withValues(connection, tokens))
+        ? written.judge(connection, withValues(connection, tokens), reads.hash())
         : tokens;
   }
 
@@ -248,7 +254,21 @@ final class Statements implements WriteStrategy {
         reads == null
             ? List.of(Findings.good("reading", UNREADABLE))
             : new OwnReadsCheck(dialect, reads).run(connection));
+    if (reads != null && !isGuarded) {
+      findings.add(Findings.warning("reading", UNGUARDED));
+    } else if (reads != null && withholdsWithinArrays(connection, reads)) {
+      findings.add(Findings.warning("reading", WITHHOLDS));
+    }
     return findings;
+  }
+
+  /** Judged by the first tokens alone. */
+  private boolean withholdsWithinArrays(Connection connection, OwnReads own) throws SQLException {
+    return fence.isReadable(connection)
+        && written
+            .judge(connection, fence.page(connection, "", FIRST_KEYS, false), own.hash())
+            .stream()
+            .anyMatch(row -> row.getWithheld().getArraysCount() > 0);
   }
 
   private List<HeldRow> withValues(Connection connection, List<HeldRow> tokens)

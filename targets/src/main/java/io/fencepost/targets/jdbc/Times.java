@@ -1,15 +1,15 @@
 package io.fencepost.targets.jdbc;
 
-import java.time.YearMonth;
-import java.util.Set;
 import com.google.common.base.CharMatcher;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,7 +27,8 @@ final class Times {
           "(?:(\\d{4,7}-\\d\\d-\\d\\d)[T ])?(\\d{2,3}:\\d\\d)(?::(\\d\\d)(?:\\.(\\d+))?)?"
               + "(Z|[+-]\\d\\d(?::?\\d\\d){0,2})?( BC)?");
 
-  private static final Pattern DAY = Pattern.compile("(\\d{4,7})-(0\\d|1[0-2])-([0-2]\\d|3[01])( BC)?");
+  private static final Pattern DAY =
+      Pattern.compile("(\\d{4,7})-(0\\d|1[0-2])-([0-2]\\d|3[01])( BC)?");
   private static final Set<String> ENDLESS = Set.of("infinity", "-infinity");
 
   /** Whether a column's times have an offset. */
@@ -52,7 +53,9 @@ final class Times {
     int year = Integer.parseInt(day.group(1));
     int month = Integer.parseInt(day.group(2));
     return mayBeAnyDay
-        || (month > 0 && YearMonth.of(day.group(4) == null ? year : 1 - year, month).isValidDay(Integer.parseInt(day.group(3))));
+        || (month > 0
+            && YearMonth.of(day.group(4) == null ? year : 1 - year, month)
+                .isValidDay(Integer.parseInt(day.group(3))));
   }
 
   /** The same for a column of dates with times, and so many decimals of a second. */

@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  * token. It goes back with a restore, and so tells what the backup should hold. An earlier
  * version's fence has no column for it, and is used without until that has been added.
  *
- * <p>A note reads {@code token:digest}. After a give-up, a space and the data token follow. Last comes the word of a {@link ReadBack}, if there is one.
+ * <p>A note reads {@code token:digest}. After a give-up, a space and the data token follow. Last
+ * comes the word of a {@link ReadBack}, if there is one.
  */
 final class WrittenParts {
   /** One transaction's view. */
@@ -70,7 +71,11 @@ final class WrittenParts {
       for (Write write : passed) {
         String entity = write.getEntity();
         if (write.getKind() != Write.Kind.TOKEN_ONLY) {
-          found.put(entity, Optional.ofNullable(readBacks.get(entity)).filter(it -> it.getKey() == write.getToken()).map(Map.Entry::getValue));
+          found.put(
+              entity,
+              Optional.ofNullable(readBacks.get(entity))
+                  .filter(it -> it.getKey() == write.getToken())
+                  .map(Map.Entry::getValue));
         } else if (digestOf(entity).isEmpty()) {
           // The next update will not bring that part again.
           importedPartOf(write).ifPresent(part -> written.put(entity, part));
@@ -91,7 +96,11 @@ final class WrittenParts {
         if (dataToken < token) {
           digest = Optional.of(digest.orElse(PartDigest.UNKNOWN) + " " + dataToken);
         }
-        String readBack = found.getOrDefault(each.getKey(), readBackOf(each.getKey())).map(it -> " " + it.word()).orElse("");
+        String readBack =
+            found
+                .getOrDefault(each.getKey(), readBackOf(each.getKey()))
+                .map(it -> " " + it.word())
+                .orElse("");
         digest
             .map(text -> ByteString.copyFromUtf8(prefixFor(token) + text + readBack))
             .ifPresent(text -> notes.add(note.setValue(text).build()));
@@ -115,7 +124,8 @@ final class WrittenParts {
 
   /** The part as which the entity's row was imported, if this is the first update since. */
   static Optional<ByteString> importedPartOf(Write write) {
-    return Optional.of(write.getReplaces()).filter(part -> write.hasReplaces() && write.getPrevious() == 0 && !write.getRepair());
+    return Optional.of(write.getReplaces())
+        .filter(part -> write.hasReplaces() && write.getPrevious() == 0 && !write.getRepair());
   }
 
   /** The statements that add the column. None, if it is there. */
@@ -141,8 +151,13 @@ final class WrittenParts {
         : Optional.of(new Notes(connection, entities));
   }
 
-  /** Adds to each row whether it has changed since it was written. */
-  List<HeldRow> judge(Connection connection, List<HeldRow> rows) throws SQLException {
+  /**
+   * Adds to each row whether it has changed since it was written.
+   *
+   * @param statement the hash of the present {@code read}
+   */
+  List<HeldRow> judge(Connection connection, List<HeldRow> rows, String statement)
+      throws SQLException {
     Map<String, Entry> entries =
         rows.isEmpty() || !migration(connection).isEmpty()
             ? Map.of()
@@ -150,10 +165,10 @@ final class WrittenParts {
                 .entries(
                     connection, Lists.transform(rows, HeldRow::getEntity), Detail.APPLIED, false)
                 .get();
-    return rows.stream().map(row -> judged(row, entries)).toList();
+    return rows.stream().map(row -> judged(row, entries, statement)).toList();
   }
 
-  private static HeldRow judged(HeldRow row, Map<String, Entry> entries) {
+  private static HeldRow judged(HeldRow row, Map<String, Entry> entries, String statement) {
     String entity = row.getEntity();
     HeldRow.Builder judged = row.toBuilder().setSince(Since.UNRECORDED);
     // A delivery may have come since the row was read.
@@ -161,6 +176,10 @@ final class WrittenParts {
       digestIn(entries, entity)
           .ifPresent(digest -> judged.setSince(PartDigest.since(digest, row.getValue())));
       dataTokenIn(entries, entity).ifPresent(judged::setDataToken);
+      readBackIn(entries, entity)
+          .filter(it -> it.statement().equals(statement))
+          .flatMap(ReadBack::withheld)
+          .ifPresent(judged::setWithheld);
     }
     return judged.build();
   }

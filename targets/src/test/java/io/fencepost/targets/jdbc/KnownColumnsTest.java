@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 @ParameterizedClass
 @EnumSource(Server.class)
 class KnownColumnsTest extends OnEachServer {
-  private static final String MAPPING = "{columns: {table: t, key_column: id, fields: {c: '/body/v'}}}";
+  private static final String MAPPING =
+      "{columns: {table: t, key_column: id, fields: {c: '/body/v'}}}";
   private static final List<String> FIELDS =
       List.of(
           json("""
@@ -32,7 +33,8 @@ class KnownColumnsTest extends OnEachServer {
               true false 'true' '80.2' '80,2' '+5' 'NaN' '-Infinity' '' 'abc' 'abcd' '\\ud83d\\ude00\\ud83d\\ude00\\u00e9' [1] [1,2] {'$bytes':'\\\\x81'} \
               '2027-01-31' '2027-02-30' '2027-13-01' '31.01.2027' '0000-00-00' 'infinity' '2027-01-31T00:00' '2027-01-31T10:30:00' \
               '2027-01-31T10:30:00.50' '2027-01-31T10:30:00.1234567' '2027-01-31T10:30:00Z' '2027-01-31T10:30:00.25+01:00' '10:30' \
-              '123E4567-e89b-12d3-a456-426614174000' '123e4567e89b12d3a456426614174000'""").split(" ", -1));
+              '123E4567-e89b-12d3-a456-426614174000' '123e4567e89b12d3a456426614174000'""")
+              .split(" ", -1));
 
   KnownColumnsTest(Server server) {
     super(server);
@@ -46,18 +48,23 @@ class KnownColumnsTest extends OnEachServer {
             "boolean;tinyint unsigned;smallint;mediumint;int zerofill;bigint unsigned;decimal(5,1);decimal(5,1) unsigned;float;double;varchar(3);char(3) CHARACTER SET cp1251;text NOT NULL;date;datetime;datetime(1);timestamp(2) NULL;uuid");
     for (String type : types.split(";", -1)) {
       server.empty();
-      server.execute(server.either("CREATE DOMAIN dose AS numeric(5,1)", "DO 0"), "CREATE TABLE t (id int PRIMARY KEY, c %s)".formatted(type));
+      server.execute(
+          server.either("CREATE DOMAIN dose AS numeric(5,1)", "DO 0"),
+          "CREATE TABLE t (id int PRIMARY KEY, c %s)".formatted(type));
       try (Target target = server.connect(MAPPING)) {
         List<Write> refused =
             IntStream.range(0, FIELDS.size())
-                .mapToObj(i -> withPart(Integer.toString(i), 1, 0, part(FIELDS.get(i)).toStringUtf8()))
+                .mapToObj(
+                    i -> withPart(Integer.toString(i), 1, 0, part(FIELDS.get(i)).toStringUtf8()))
                 .filter(write -> objectionOf(target, write.getValue()).isPresent())
                 .toList();
 
         assertThat(refused).as(type).isNotEmpty();
         List<Answer> answers = offer(target, refused.toArray(Write[]::new));
         for (int i = 0; i < refused.size(); i++) {
-          assertThat(answers.get(i).getVerdict()).as("%s in %s", refused.get(i).getValue().toStringUtf8(), type).isNotEqualTo(APPLIED);
+          assertThat(answers.get(i).getVerdict())
+              .as("%s in %s", refused.get(i).getValue().toStringUtf8(), type)
+              .isNotEqualTo(APPLIED);
         }
       }
     }
@@ -70,22 +77,32 @@ class KnownColumnsTest extends OnEachServer {
     assertThat(target.objectionTo(part("80.25"))).as("Before the columns are known").isEmpty();
 
     assertThat(objectionOf(target, part("80.25")).orElseThrow())
-        .contains("'/body/v'", server.either("\"c\"", "`c`"), "(5,1)", "-9999.9 to 9999.9, in steps of 0.1")
+        .contains(
+            "'/body/v'",
+            server.either("\"c\"", "`c`"),
+            "(5,1)",
+            "-9999.9 to 9999.9, in steps of 0.1")
         .doesNotContain("80.25");
     assertThat(objectionOf(target, part("80.20"))).isEmpty();
     assertThat(objectionOf(target, ByteString.EMPTY)).isEmpty();
 
-    server.execute(server.either("ALTER TABLE t ALTER c TYPE decimal(6,2)", "ALTER TABLE t MODIFY c decimal(6,2)"));
-    await().atMost(Duration.ofMinutes(1)).until(() -> objectionOf(target, part("80.255")).orElse("").contains("(6,2)"));
+    server.execute(
+        server.either(
+            "ALTER TABLE t ALTER c TYPE decimal(6,2)", "ALTER TABLE t MODIFY c decimal(6,2)"));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> objectionOf(target, part("80.255")).orElse("").contains("(6,2)"));
     assertThat(objectionOf(target, part("80.25"))).isEmpty();
   }
 
   @Test
   void whatIsKnownLapsesAndSparesAColumnThatIsBeingAdopted() {
     AtomicLong nanos = new AtomicLong();
-    List<MariaDbColumn> columns = List.of(new MariaDbColumn("c", "int(11)", "", true, MariaDbColumn.Encoding.DECIMAL));
+    List<MariaDbColumn> columns =
+        List.of(new MariaDbColumn("c", "int(11)", "", true, MariaDbColumn.Encoding.DECIMAL));
     KnownColumns known = new KnownColumns(List.of(Fields.pointer("/body/v")), Set.of(), nanos::get);
-    KnownColumns adopting = new KnownColumns(List.of(Fields.pointer("/body/v")), Set.of("c"), nanos::get);
+    KnownColumns adopting =
+        new KnownColumns(List.of(Fields.pointer("/body/v")), Set.of("c"), nanos::get);
     known.note(0, columns);
     adopting.note(0, columns);
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.SeenRows;
+import io.fencepost.protocol.WithheldFields;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import java.util.List;
@@ -32,7 +33,29 @@ class ReadGuardTest extends OnEachServer {
 
   @BeforeEach
   void createTable() {
-    server.execute("CREATE TABLE patients (id varchar(8) PRIMARY KEY, phone int, allergy text, bed int)");
+    server.execute(
+        "CREATE TABLE patients (id varchar(8) PRIMARY KEY, phone int, allergy text, bed int)");
+  }
+
+  @Test
+  void aRowTellsWhichFieldsOfItsPartTheSameReadHasWithheld() {
+    Target target = giving(FIELDS, "");
+    offer(target, put("a", 1, 0, "'phone':1,'by':'ada'"), onlyEvents("a", 2, 1, charge(1)));
+
+    assertThat(target.read(List.of("a"), true).join().get(0).getWithheld().getFieldsList())
+        .containsExactly(WithheldFields.hashOf(List.of("by")));
+    assertThat(giving("'phone', phone", "").read(List.of("a"), true).join().get(0).hasWithheld())
+        .isFalse();
+  }
+
+  @Test
+  void theCheckWarnsOfFieldsThatAreWithheldWithinAnArray() {
+    Target target =
+        giving("'stays', %s(1)".formatted(server.either("json_build_array", "json_array")), "");
+    assertThat(target.check().join().toString()).doesNotContain("within arrays");
+    offer(target, put("a", 1, 0, "'stays':[{'by':'ada'}]"));
+
+    assertThat(target.check().join().toString()).contains("within arrays");
   }
 
   @ParameterizedTest
@@ -43,13 +66,19 @@ class ReadGuardTest extends OnEachServer {
     server.execute(change);
     List<String> before = allergies();
 
-    assertThat(verdicts(target, onlyEvents("a", 3, 1, charge(1)), put("b", 4, 2, "'phone':2"), put("a", 5, 3, "'phone':2")))
+    assertThat(
+            verdicts(
+                target,
+                onlyEvents("a", 3, 1, charge(1)),
+                put("b", 4, 2, "'phone':2"),
+                put("a", 5, 3, "'phone':2")))
         .containsExactly(APPLIED, APPLIED, ROW_CHANGED);
     assertThat(allergies()).isEqualTo(before);
 
     Write.Builder allowed = put("a", 5, 3, "'phone':2").toBuilder();
     allowed.setSeen(SeenRows.of(target.read(List.of("a"), true).join().get(0)));
-    assertThat(verdicts(target, allowed.build(), put("a", 6, 5, "'phone':3"))).containsOnly(APPLIED);
+    assertThat(verdicts(target, allowed.build(), put("a", 6, 5, "'phone':3")))
+        .containsOnly(APPLIED);
   }
 
   @Test
@@ -59,7 +88,9 @@ class ReadGuardTest extends OnEachServer {
     server.execute(CHANGE);
 
     assertThat(verdicts(target, withPart("a", 2, 1, ""))).containsExactly(ROW_CHANGED);
-    assertThat(verdicts(target, put("a", 2, 1, "'phone':2,'allergy':'nuts'"), withPart("a", 3, 2, ""))).containsOnly(APPLIED);
+    assertThat(
+            verdicts(target, put("a", 2, 1, "'phone':2,'allergy':'nuts'"), withPart("a", 3, 2, "")))
+        .containsOnly(APPLIED);
     server.execute("INSERT INTO patients (id, allergy) VALUES ('a', 'latex')");
     assertThat(verdicts(target, put("a", 4, 3, "'phone':2"))).containsExactly(ROW_CHANGED);
   }
@@ -68,7 +99,8 @@ class ReadGuardTest extends OnEachServer {
   void aReadThatDoesNotGiveThePartBackParksNothingByItself() {
     Target target = giving("'phone', phone + 1, 'allergy', upper(allergy), 'more', 7", "");
     for (int token = 1; token < 4; token++) {
-      assertThat(verdicts(target, put("a", token, token - 1, "'allergy':'nuts','phone':" + token))).containsExactly(APPLIED);
+      assertThat(verdicts(target, put("a", token, token - 1, "'allergy':'nuts','phone':" + token)))
+          .containsExactly(APPLIED);
     }
   }
 
@@ -79,7 +111,12 @@ class ReadGuardTest extends OnEachServer {
     offer(target, imported(onlyEvents("a", 1, 0, charge(1))));
     server.execute("UPDATE patients SET allergy = 'nuts' WHERE id <> 'c'");
 
-    assertThat(verdicts(target, put("a", 2, 1, "'phone':2"), imported(put("b", 3, 0, "'phone':2")), imported(put("c", 4, 0, "'phone':2"))))
+    assertThat(
+            verdicts(
+                target,
+                put("a", 2, 1, "'phone':2"),
+                imported(put("b", 3, 0, "'phone':2")),
+                imported(put("c", 4, 0, "'phone':2"))))
         .containsExactly(ROW_CHANGED, ROW_CHANGED, APPLIED);
   }
 
@@ -89,7 +126,8 @@ class ReadGuardTest extends OnEachServer {
     offer(target, put("a", 1, 0, "'phone':1"), put("b", 2, 0, "'phone':1"));
     Write changing = onlyEvents("b", 3, 2, charge(1).toBuilder().setType("change").build());
 
-    assertThat(verdicts(target, changing, put("a", 4, 1, "'phone':2"))).containsExactly(APPLIED, ROW_CHANGED);
+    assertThat(verdicts(target, changing, put("a", 4, 1, "'phone':2")))
+        .containsExactly(APPLIED, ROW_CHANGED);
     assertThat(allergies()).contains("nuts");
   }
 
@@ -98,7 +136,11 @@ class ReadGuardTest extends OnEachServer {
     offer(giving(FIELDS, ""), put("a", 1, 0, "'bed':1"), put("b", 2, 0, "'bed':1"));
     server.execute("UPDATE patients SET bed = 5 WHERE id = 'b'");
 
-    assertThat(verdicts(giving(FIELDS + ", 'bed', bed", ""), put("a", 3, 1, "'bed':2"), put("b", 4, 2, "'bed':2")))
+    assertThat(
+            verdicts(
+                giving(FIELDS + ", 'bed', bed", ""),
+                put("a", 3, 1, "'bed':2"),
+                put("b", 4, 2, "'bed':2")))
         .containsExactly(APPLIED, ROW_CHANGED);
   }
 
@@ -124,7 +166,9 @@ class ReadGuardTest extends OnEachServer {
             .formatted(
                 server.either("ON CONFLICT (id) DO UPDATE SET", "ON DUPLICATE KEY UPDATE"),
                 server.either("json_build_object", "json_object"),
-                fields, more, CHANGE));
+                fields,
+                more,
+                CHANGE));
   }
 
   private List<String> allergies() {
@@ -136,6 +180,9 @@ class ReadGuardTest extends OnEachServer {
   }
 
   private static Write imported(Write write) {
-    return write.toBuilder().clearFirst().setReplaces(ByteString.copyFromUtf8(json("{'phone':1,'allergy':null}"))).build();
+    return write.toBuilder()
+        .clearFirst()
+        .setReplaces(ByteString.copyFromUtf8(json("{'phone':1,'allergy':null}")))
+        .build();
   }
 }
