@@ -147,6 +147,13 @@ groups:
         annotations:
           summary: "The updates of {{ $value }} entities are held back from {{ $labels.database }}."
           runbook: docs/recovery.md#entities-are-parked
+      - alert: FencepostUpdatesLost
+        expr: max by (database) (fencepost_queue_losses) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.database }} will never get some acknowledged updates. Give its department the list, and accept it."
+          runbook: docs/databases.md#updates-that-are-lost-for-good
       - alert: FencepostDatabaseWentBack
         expr: max by (database) (fencepost_queue_restore_alarm) == 1
         labels: { severity: page }

@@ -60,6 +60,7 @@ final class RetriedUpdatesTest implements RetriedUpdates.Observer {
         parked,
         List.of(),
         List.of(),
+        false,
         1,
         1,
         null,

@@ -165,14 +165,15 @@ class ConsoleTest {
             });
   }
 
+  /** A caller that asked the leader itself would be first in line at nearly every turn. */
   @Test
   void aHolderThatAskedAnotherNodeIsShownUnderItsOwnAddress() {
     eventually()
         .untilAsserted(
             () -> {
-              for (String node : List.of("node-1", "node-2")) {
-                post(node, "relayed/lock", "{\"lease_ms\": 1000, \"wait_ms\": 3000}");
-              }
+              String other =
+                  ward.cluster.leaderOf("relayed").equals("node-1") ? "node-2" : "node-1";
+              post(other, "relayed/lock", "{\"lease_ms\": 1000, \"wait_ms\": 3000}");
               assertThat(page.text("#busiest .holder")).containsPattern("\\d via 127");
             });
   }
@@ -194,6 +195,62 @@ class ConsoleTest {
 
     assertThat(page.text("#busiest tbody tr")).startsWith("stuck");
     assertThat(page.run("return window.said")).contains("Act now", "lab disagrees");
+  }
+
+  @Test
+  void aValueThatDiffersSpoilsTheVerdictUntilItIsSeenMended() throws Exception {
+    ward.write("patient/21", "one", "pharmacy");
+    ward.awaitDelivery();
+    ward.execute("update fencepost_parts set value = '\"two\"' where entity = 'patient/21'");
+
+    page.find("#key").sendKeys("patient/21", Keys.ENTER);
+    awaitVersions("pharmacy value differs .*");
+    page.find("#entity [data-action=close-entity]").click();
+    awaitRefresh();
+    awaitText("#verdict", "Act now", "pharmacy disagrees", "no backup is known");
+    page.photograph("value-differs");
+
+    ward.execute("update fencepost_parts set value = '\"one\"' where entity = 'patient/21'");
+    page.find("#findings [data-action=look-up]").click();
+    awaitVersions("pharmacy in step .*");
+    awaitWell();
+  }
+
+  @Test
+  void lossesSpoilTheVerdictUntilTheyAreAccepted() throws Exception {
+    long kept = ward.write("patient/22", "kept", "pharmacy");
+    ward.write("patient/22", "lost", "pharmacy");
+    ward.awaitDelivery();
+    ward.execute(
+        "update fencepost_parts set token = %d where entity = 'patient/22'".formatted(kept));
+    assertThat(ward.cluster.command(List.of("database", "resync", "pharmacy"))).isEqualTo(5);
+
+    awaitText("#verdict", "Needs attention", "pharmacy will never get some acknowledged updates");
+    awaitText("#databases tbody tr", "pharmacy some lost");
+    assertThat(ward.status().warnings()).anyMatch(it -> it.contains("database lost pharmacy"));
+
+    assertThat(ward.cluster.command(List.of("database", "lost", "pharmacy", "--accept", "--yes")))
+        .isZero();
+    awaitWell();
+  }
+
+  @Test
+  void theWarningAgainstStoppingAnotherNodeOutlastsASuspension() throws Exception {
+    ward.cluster.kill("node-3");
+    try {
+      eventually()
+          .untilAsserted(
+              () ->
+                  assertThat(page.texts("#shards tbody tr"))
+                      .hasSize(3)
+                      .allMatch(it -> it.contains("node-3 suspended")));
+      awaitText("#findings", "node-3 is suspended", "stop or restart no other node");
+      awaitText("#nodes tbody tr", "node-3 unreachable suspended");
+      page.photograph("suspended");
+    } finally {
+      ward.cluster.up();
+    }
+    awaitWell();
   }
 
   /** It does not wait for the answer. */

@@ -79,6 +79,7 @@ final class Ward implements AutoCloseable {
             .shards(3)
             .databases("records", "billing", "pharmacy")
             .realServer("pharmacy", DatabaseServer.Kind.POSTGRES)
+            .setting("suspend_after_millis", 10_000)
             .nodeHeapMegabytes(512)
             .addNodeOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2"))
             .build();
@@ -143,7 +144,7 @@ final class Ward implements AutoCloseable {
     execute("alter table fencepost_parts drop constraint safe");
   }
 
-  private void execute(String sql) throws SQLException {
+  void execute(String sql) throws SQLException {
     try (Connection connection = DriverManager.getConnection(cluster.addressOf("pharmacy"));
         Statement statement = connection.createStatement()) {
       statement.execute(sql);

@@ -352,6 +352,7 @@ public final class Courier {
         .setCounting(splitTrimmer.isCounting())
         .setOldestMs(pending == 0 ? 0 : nowMillis - queue.oldestMillis().orElse(nowMillis))
         .setParked(queue.parked())
+        .setHasLosses(queue.repairNotes().hasLosses())
         .addAllParkedChains(parkedSample.take())
         .addAllHoldingUpdates(holders.report())
         .setDrainRate(departures.perSecond())

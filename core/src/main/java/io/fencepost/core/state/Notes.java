@@ -13,6 +13,7 @@ import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -59,6 +60,9 @@ final class Notes<T extends Message> {
   private final byte[] prefix;
   private final Parser<T> parser;
 
+  /** No note has a lower key. It spares {@link #isEmpty} those that were deleted. */
+  private byte[] floor;
+
   Notes(Storage storage, int database, Kind kind, Parser<T> parser) {
     this.storage = storage;
     this.parser = parser;
@@ -68,6 +72,7 @@ final class Notes<T extends Message> {
             .putInt(database)
             .put(kind.stored)
             .array();
+    floor = key(0);
   }
 
   Optional<T> find(Place place) {
@@ -81,10 +86,15 @@ final class Notes<T extends Message> {
     return found;
   }
 
+  /** Only the shard's thread may ask. */
   boolean isEmpty() {
-    List<T> found = new ArrayList<>();
-    read(ALL, note -> !found.add(note));
-    return found.isEmpty();
+    byte[] end = key(KeyHash.SPACE);
+    List<byte[]> first = new ArrayList<>();
+    if (!Arrays.equals(floor, end)) {
+      storage.scan(Table.PARKED, floor, end, (key, note) -> !first.add(key));
+    }
+    floor = first.isEmpty() ? end : first.get(0);
+    return first.isEmpty();
   }
 
   void forEach(Consumer<T> action) {
@@ -106,7 +116,11 @@ final class Notes<T extends Message> {
   }
 
   void put(Place place, T note) {
-    storage.put(Table.PARKED, key(place), note.toByteArray());
+    byte[] key = key(place);
+    storage.put(Table.PARKED, key, note.toByteArray());
+    if (Arrays.compareUnsigned(key, floor) < 0) {
+      floor = key;
+    }
   }
 
   void delete(Place place) {

@@ -45,6 +45,11 @@ public final class RepairNotes {
     return losses.of(entity);
   }
 
+  /** Whether any entity has such. Only the shard's thread may ask. */
+  public boolean hasLosses() {
+    return !losses.isEmpty();
+  }
+
   /** The tokens above that one which were meant for decisions. Not all were committed. */
   public List<Long> decisions(String entity, long above) {
     return decisions.of(entity).stream().map(Decision::getToken).filter(it -> it > above).toList();

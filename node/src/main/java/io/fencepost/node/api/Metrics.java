@@ -182,6 +182,7 @@ final class Metrics {
     database.gauge("queue.budget.bytes", queue.getBudgetBytes());
     database.gauge("queue.oldest.seconds", queue.getOldestMs() / 1000.0);
     database.gauge("queue.parked", queue.getParked());
+    database.gauge("queue.losses", queue.getHasLosses() ? 1 : 0);
     database.gauge("queue.restore.alarm", queue.hasAlarm() ? 1 : 0);
   }
 

@@ -151,6 +151,7 @@ public record ClusterStatus(
    * @param state up, catching_up, down, paused, or unknown if it looks up but is not complete
    * @param complete false too, and the lag too high, while a split's halves count their backlogs
    * @param restoreAlarms one from each shard that has seen it go back in time
+   * @param hasLosses whether updates are listed as lost, and no operator has accepted that yet
    * @param secondsToGo absent unless the backlog shrinks
    * @param progress how much of the backlog's peak has been delivered, from 0 to 1
    * @param budgetUsed of the fullest shard, from 0 to 1, since that one refuses first
@@ -168,6 +169,7 @@ public record ClusterStatus(
       List<ParkedChain> parkedChains,
       List<HoldingUpdate> holdingUpdates,
       List<RestoreAlarm> restoreAlarms,
+      boolean hasLosses,
       double drainRate,
       double arrivalRate,
       @Nullable Long secondsToGo,

@@ -38,6 +38,7 @@ record QueueSum(List<QueueReport> queues) {
         parkedChains(),
         holdingUpdates(),
         restoreAlarms(),
+        queues.stream().anyMatch(QueueReport::getHasLosses),
         Math.round(drainRate * 10) / 10.0,
         Math.round(arrivalRate * 10) / 10.0,
         complete ? secondsToGo(pending, drainRate - arrivalRate) : null,

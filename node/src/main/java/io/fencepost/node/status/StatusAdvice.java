@@ -57,6 +57,7 @@ final class StatusAdvice {
       checkState(database);
       checkBudget(database);
       checkRestored(database);
+      checkLosses(database);
       checkParked(database);
     }
   }
@@ -323,6 +324,14 @@ final class StatusAdvice {
     } else if (database.wentBack()) {
       alarms.add(
           "%1$s went back in time: it lacks updates that it once confirmed, as after a restore from a backup. `fencepost database verify %1$s` shows what is missing, and `fencepost database resync %1$s` puts it right. Give that --data-went-back, or --only-fence-lost if it has lost none of its data."
+              .formatted(database.name()));
+    }
+  }
+
+  private void checkLosses(ClusterStatus.Database database) {
+    if (database.hasLosses()) {
+      warnings.add(
+          "%1$s will never get some acknowledged updates, and nobody has accepted that yet. Give its department the list from `fencepost database lost %1$s`, and then add --accept."
               .formatted(database.name()));
     }
   }

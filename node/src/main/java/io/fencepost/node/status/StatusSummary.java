@@ -45,7 +45,7 @@ final class StatusSummary {
     StatusAdvice findings = new StatusAdvice(nodes, shards, group, databases);
     answers.forEach(node -> findings.checkPlacementReplica(node.getName(), node.getPlacement()));
     findings.alarms().addAll(0, MarkAdvice.alarms(answers, shards));
-    findings.warnings().addAll(new VoterAdvice(charter, shards, group).warnings());
+    findings.warnings().addAll(new VoterAdvice(charter, nodes, shards, group).warnings());
     answers.forEach(findings::checkHealth);
     findings.warnings().addAll(FitnessAdvice.warnings(answers));
     answers.forEach(findings::checkSeals);

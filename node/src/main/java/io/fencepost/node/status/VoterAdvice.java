@@ -13,9 +13,14 @@ import java.util.stream.Stream;
 
 /** Warns of what leaves a group less to spare than its number of replicas suggests. */
 record VoterAdvice(
-    Charter charter, List<ClusterStatus.Shard> shards, ClusterStatus.Placement placement) {
+    Charter charter,
+    List<ClusterStatus.Node> nodes,
+    List<ClusterStatus.Shard> shards,
+    ClusterStatus.Placement placement) {
   private static final String SUSPENDED =
-      "%s is suspended, since it was silent. It votes again by itself once it has caught up. Until then it cannot stand in for another node that fails, so reboot the others only one at a time.";
+      "%s is suspended, since it was silent. It votes again by itself once it has caught up. Until then it cannot stand in for another node that stops or fails.";
+  private static final String NONE_TO_SPARE =
+      "%s no replica to spare. Updates go on, but stop or restart no other node until that is mended.";
   private static final String ABSENT =
       "The replicas of %s are made anew on nodes that have room, since it has been silent for long. It is given shards again if it returns. If it never will, see `fencepost nodes remove --help`.";
   private static final String ZONE =
@@ -30,10 +35,36 @@ record VoterAdvice(
             .sorted();
     return Stream.of(
             suspended.map(SUSPENDED::formatted),
+            ofSpares(),
             charter.getAbsentList().stream().map(ABSENT::formatted),
             ofZones())
         .flatMap(some -> some)
         .toList();
+  }
+
+  private Stream<String> ofSpares() {
+    List<Integer> bare =
+        shards.stream().filter(this::hasUsedItsSpare).map(ClusterStatus.Shard::id).toList();
+    String which = bare.size() == shards.size() ? "The shards have" : "Shards " + bare + " have";
+    return bare.isEmpty() ? Stream.empty() : Stream.of(NONE_TO_SPARE.formatted(which));
+  }
+
+  /** Whether it serves without some replica, and would stop without one more. */
+  private boolean hasUsedItsSpare(ClusterStatus.Shard shard) {
+    long serving =
+        nodes.stream()
+            .filter(node -> shard.voters().contains(node.name()) && serves(node, shard))
+            .count();
+    return shard.leader() != null
+        && serving < shard.voters().size() + shard.suspended().size()
+        && 2 * (serving - 1) <= shard.voters().size();
+  }
+
+  private static boolean serves(ClusterStatus.Node node, ClusterStatus.Shard shard) {
+    return !node.state().equals("sick")
+        && node.replicas().stream()
+            .anyMatch(
+                it -> it.shard() == shard.id() && Set.of("leader", "follower").contains(it.role()));
   }
 
   /** Whoever puts every node into one zone knows what its loss would do. */

@@ -508,7 +508,7 @@ components:
         waiting_for: { type: string }
     Database:
       type: object
-      required: [name, state, complete, pending, pending_bytes, oldest_ms, parked, parked_chains, holding_updates, restore_alarms, drain_rate, arrival_rate, seconds_to_go, progress, budget_bytes, budget_used, catch_up_cap, last_error, ordered_because]
+      required: [name, state, complete, pending, pending_bytes, oldest_ms, parked, parked_chains, holding_updates, restore_alarms, has_losses, drain_rate, arrival_rate, seconds_to_go, progress, budget_bytes, budget_used, catch_up_cap, last_error, ordered_because]
       properties:
         name: { type: string }
         state: { enum: [up, catching_up, down, paused, unknown] }
@@ -520,6 +520,7 @@ components:
         parked_chains: { type: array, items: { $ref: "#/components/schemas/ParkedChain" } }
         holding_updates: { type: array, items: { $ref: "#/components/schemas/HoldingUpdate" } }
         restore_alarms: { type: array, items: { $ref: "#/components/schemas/RestoreAlarm" } }
+        has_losses: { type: boolean, description: "Whether updates are listed as lost, and no operator has accepted that yet." }
         drain_rate: { type: number }
         arrival_rate: { type: number }
         seconds_to_go: { type: [integer, "null"] }

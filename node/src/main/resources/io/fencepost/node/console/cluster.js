@@ -14,21 +14,24 @@ function roleOf(nodes, name, shard) {
   return replica?.role ?? "absent";
 }
 
-export const isServing = (nodes, name, shard) => ["leader", "follower"].includes(roleOf(nodes, name, shard));
-
 const spaced = (word) => word.replaceAll("_", " ");
 
 export function showNodes({ nodes, shards, placement }) {
   const rows = nodes.map((node) => {
     const known = (text) => (node.state === "unreachable" ? NONE : text);
     const tone = node.standing === "gone" ? "unknown" : (NODE_TONES[node.state] ?? "unknown");
+    const remarks = [
+      node.standing !== "active" && node.standing,
+      [...shards, placement].some((it) => it.suspended.includes(node.name)) && "suspended",
+      node.fitness === "slow" && "slow",
+    ].filter(Boolean);
     return row(
       node.name,
       [
         el("a", { href: `//${node.address}/`, title: node.address }, node.name),
         node.zone !== "" && el("small", node.zone),
       ],
-      el("td", state(tone, spaced(node.state)), node.standing !== "active" && el("small", node.standing)),
+      el("td", state(tone, spaced(node.state)), remarks.length > 0 && [" ", el("small", remarks.join(", "))]),
       number(known(count(shards.filter((it) => it.leader === node.name).length))),
       number(known(rate(node.updates_per_second))),
       number(known(bytes(node.disk_free_bytes))),
@@ -50,7 +53,8 @@ export function showShards({ nodes, shards }) {
     .toSorted((a, b) => a.id - b.id)
     .map((shard) => {
       const known = (value) => (shard.leader === null ? NONE : count(value));
-      const replicas = [...shard.voters, ...shard.learners].sort().map((name) => {
+      const replicas = [...new Set([...shard.voters, ...shard.learners, ...shard.suspended])].sort().map((name) => {
+        if (shard.suspended.includes(name)) return replica(name, "suspended");
         const reported = roleOf(nodes, name, shard.id);
         // A deposed leader may not know it yet.
         return replica(name, reported === "leader" && name !== shard.leader ? "follower" : reported);

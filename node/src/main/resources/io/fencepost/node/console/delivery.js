@@ -72,7 +72,11 @@ const STANDINGS = {
   unadopted: ["alarm", "row not adopted"],
 };
 
-export const isAlarming = ({ standing }) => STANDINGS[standing]?.[0] === "alarm";
+/** The tone of a part whose database holds something else, and will not get over that by itself. */
+export function disagreementOf({ standing }) {
+  const tone = STANDINGS[standing]?.[0];
+  return (tone === "alarm" || standing === "given_up") && tone;
+}
 
 /**
  * Parked updates count as a backlog, so their database is "catching up" for ever, and its time to go is
@@ -88,6 +92,7 @@ function stateOf(database) {
     database.restore_alarms.length > 0 || database.parked_chains.some((it) => it.reason === "DATABASE_BEHIND");
   const word = database.state.replace("_", " ");
   if (!wentBack && waitsForParked(database)) return ["warning", "some parked"];
+  if (!wentBack && database.has_losses) return ["warning", database.state === "up" ? "some lost" : `${word}, some lost`];
   return wentBack
     ? ["alarm", database.state === "up" ? "went back" : `${word}, went back`]
     : [DATABASE_TONES[database.state] ?? "unknown", word];

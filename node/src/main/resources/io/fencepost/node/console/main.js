@@ -14,6 +14,9 @@ const NOTICE_MS = 8000;
 /** The latest `status`, and the time `at` which it came. */
 let last;
 
+/** The latest versions of each entity that has been looked up. They outlast its card. */
+const lookedUp = new Map();
+
 /** Why the latest request for it failed, if it did. */
 let failure;
 let paused = false;
@@ -44,7 +47,8 @@ async function refresh() {
   const status = await api.status();
   if (paused) return;
   byId("figures").hidden = false;
-  for (const showCard of [showVerdict, showParked, showDatabases, showBusiest, showNodes, showShards]) showCard(status);
+  showVerdict(status, ...lookedUp.values());
+  for (const showCard of [showParked, showDatabases, showBusiest, showNodes, showShards]) showCard(status);
   last = { status, at: Date.now() };
   failure = undefined;
   record(status, last.at);
@@ -77,7 +81,18 @@ async function lookUp(entity) {
     (versions) => ({ versions, at: Date.now() }),
     (failure) => ({ failure }),
   );
+  if (outcome.versions) remember(outcome.versions);
   if (mine === lookUps) showEntity(entity, outcome);
+}
+
+/** A database that does not answer has not been mended. */
+function remember(versions) {
+  const earlier = lookedUp.get(versions.entity)?.databases ?? [];
+  const databases = versions.databases.map(
+    (part) => (part.standing === "unanswered" && earlier.find((it) => it.name === part.name)) || part,
+  );
+  lookedUp.set(versions.entity, { ...versions, databases });
+  if (last && !paused && !failure) showVerdict(last.status, ...lookedUp.values());
 }
 
 const ACTIONS = {

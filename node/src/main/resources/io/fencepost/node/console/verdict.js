@@ -1,10 +1,9 @@
 // Is all well, and if not, what to do. The alarms and warnings are the node's own, as in `fencepost status`.
 
 import { byId, el, show } from "./dom.js";
-import { isServing } from "./cluster.js";
-import { isAlarming } from "./delivery.js";
-import { state, withCommands } from "./widgets.js";
-import { clock, duration, list, plural, rate, visible } from "./words.js";
+import { disagreementOf } from "./delivery.js";
+import { entityButton, state, withCommands } from "./widgets.js";
+import { clock, duration, plural, rate, visible } from "./words.js";
 
 const LABELS = { alarm: "Alarm", warning: "Warning", busy: "Note" };
 const SIGNS = { good: "✓", busy: "✓", warning: "!", alarm: "!", unknown: "?" };
@@ -15,9 +14,9 @@ const LONG_LAG_MS = 10000;
 /** Longer than an election takes. */
 const LONG_SAVE_MS = 2000;
 
-/** With the `versions` of the entity that is open, if one is. */
-export function showVerdict(status, versions) {
-  const findings = [...disagreements(versions), ...findingsOf(status)];
+/** With the latest versions of each entity that has been looked up. */
+export function showVerdict(status, ...lookedUp) {
+  const findings = [...lookedUp.flatMap(disagreements), ...findingsOf(status)];
   const having = (tone) => findings.filter((it) => it.tone === tone).length;
   const [alarms, warnings] = [having("alarm"), having("warning")];
   const items = findings.map((finding) => item(finding, status));
@@ -64,7 +63,7 @@ function present(tone, headline, text, details) {
   document.title = `${headline} · Fencepost`;
 }
 
-function summary({ nodes, shards, databases, complete }) {
+function summary({ nodes, shards, databases, complete, backup_age_ms }) {
   const members = nodes.filter((node) => node.standing !== "gone");
   const of = (all, test) => `${all.filter(test).length} of ${all.length}`;
   return [
@@ -73,6 +72,7 @@ function summary({ nodes, shards, databases, complete }) {
     complete
       ? `${of(databases, (it) => ["up", "catching_up"].includes(it.state))} databases up`
       : "the databases' lag is not fully known",
+    backup_age_ms === null ? "no backup is known" : `last backup ${duration(backup_age_ms)} ago`,
   ].join(" · ");
 }
 
@@ -82,7 +82,6 @@ function findingsOf(status) {
     ...toned("alarm", [...isolation(status), ...status.alarms]),
     ...toned("warning", [
       ...status.warnings.map(withoutKeys),
-      ...nothingToSpare(status),
       ...refusals(status),
       ...timeouts(status),
       ...slowness(status),
@@ -101,19 +100,6 @@ function isolation({ nodes, unanswered }) {
     : [];
 }
 
-function nothingToSpare({ nodes, shards }) {
-  const bare = shards.filter((shard) => {
-    const serving = shard.voters.filter((name) => isServing(nodes, name, shard.id)).length;
-    return shard.leader !== null && serving < shard.voters.length && (serving - 1) * 2 <= shard.voters.length;
-  });
-  const ids = list(bare.map((shard) => shard.id));
-  return bare.length === 0
-    ? []
-    : [
-        `${bare.length === 1 ? `Shard ${ids} has` : `Shards ${ids} have`} no replica to spare. Updates go on, but stop or restart no other node until that is mended.`,
-      ];
-}
-
 function refusals({ traffic }) {
   return traffic.turned_away_per_second > 0
     ? [
@@ -122,11 +108,16 @@ function refusals({ traffic }) {
     : [];
 }
 
-function disagreements(versions) {
-  return (versions?.databases ?? []).filter(isAlarming).map(({ name }) => ({
-    tone: "alarm",
-    text: `${name} disagrees about the entity that you looked up. See \`fencepost database verify ${name}\`.`,
-  }));
+/** Only a look-up shows these, and only the next one can show that they are mended. */
+function disagreements({ entity, databases }) {
+  return databases
+    .map((part) => ({ name: part.name, tone: disagreementOf(part) }))
+    .filter(({ tone }) => tone)
+    .map(({ name, tone }) => ({
+      tone,
+      entity,
+      text: `${name} disagrees about an entity that you looked up. See \`fencepost database verify ${name}\`.`,
+    }));
 }
 
 function timeouts({ traffic }) {
@@ -179,19 +170,20 @@ const withoutKeys = (text) =>
   );
 
 /** The first sentence says what is wrong, and the rest what to do, or else quotes a database's error. */
-function item({ tone, text }, status) {
+function item({ tone, text, entity }, status) {
   const [, what, rest] = text.match(/^(.*?(?:\.(?= )|kept for it(?=: )|$))(.*)$/s);
   const isDown = status.databases.some((it) => what.startsWith(`${it.name} is down`));
   const error = rest.startsWith(": ") && el("span.error", visible(rest.slice(2)));
   return el(
     "li",
-    { "data-key": what.replace(/[\d,.]+/g, "") },
+    { "data-key": what.replace(/[\d,.]+/g, "") + (entity ?? "") },
     state(tone, LABELS[tone]),
     el(
       "p",
       el("strong", what, error && "."),
       isDown && " Bring it back, and it catches up by itself.",
       error || withCommands(rest),
+      entity !== undefined && [" Once that is mended, look again at ", entityButton(entity)],
     ),
   );
 }

@@ -56,7 +56,10 @@ class StatusSummaryTest {
     assertThat(records.oldestMs()).isEqualTo(9);
     assertThat(records.secondsToGo()).isEqualTo(10);
     assertThat(records.progress()).isEqualTo(0.75);
-    assertThat(status.warnings()).singleElement().asString().startsWith("c did not answer");
+    assertThat(status.warnings())
+        .satisfiesExactly(
+            it -> assertThat(it).startsWith("c did not answer"),
+            it -> assertThat(it).startsWith("The shards have no replica to spare"));
     assertThat(status.unanswered()).containsExactly("c");
     assertThat(ClusterStatus.fromJson(status.toJson())).isEqualTo(status);
   }
@@ -253,6 +256,26 @@ class StatusSummaryTest {
         .extracting(ClusterStatus.Node::state)
         .containsExactly("up", "up", "catching_up");
     assertThat(status.warnings()).singleElement().asString().contains("no acknowledgements");
+  }
+
+  @Test
+  void lossesInAnyShardAreWarnedOf() {
+    NodeReport b = node("b", leading(1, 1, queue(0).setHasLosses(true)));
+
+    assertThat(summary(node("a", leading(0, 1, queue(0))), b, node("c")).warnings())
+        .singleElement()
+        .asString()
+        .contains("`fencepost database lost records`");
+  }
+
+  @Test
+  void aShardOfThreeHasNoneToSpareWhileANodeIsSuspendedThoughThatHasReturned() {
+    ReplicaReport.Builder leader = leading(0, 1, queue(0)).toBuilder().addSuspended("c");
+    leader.clearVoters().addAllVoters(List.of("a", "b"));
+    NodeReport b = node("b", leading(1, 1, queue(0)));
+
+    assertThat(summary(node("a", leader.build()), b, node("c")).warnings())
+        .anyMatch(it -> it.startsWith("Shards [0] have no replica to spare"));
   }
 
   private static Usage usage(NodeReport... reports) {
