@@ -10,11 +10,6 @@ def copied_bytes(cluster, node):
         return 0
 
 
-def given_up(cluster: Disks, node: str) -> list[str]:
-    """The default engine logs each copy that it gives up."""
-    return [line[24:] for line in cluster.log(node).splitlines() if "Fail to copy data" in line]
-
-
 def begin_a_copy(cluster):
     """Empties a follower's disk. Returns the leader, the other follower and that one, once its copy is under way."""
     cluster.configure(snapshot_bytes=20_000_000)
@@ -50,10 +45,9 @@ def thrown_away(cluster: Disks) -> bool:
 
 def expect_one_copy(cluster, leader, node, term, disturbance):
     eventually("the first copy is over", lambda: thrown_away(cluster) or not copied_bytes(cluster, node), 120)
-    unlogged = ["Its first files were thrown away."] * thrown_away(cluster)
-    eventually("the copy ends or fails", lambda: unlogged or given_up(cluster, node) or cluster.states().get(node) == "up", 120)
-    failed = given_up(cluster, node) or unlogged
+    failed = thrown_away(cluster)
+    eventually("the copy ends or fails", lambda: failed or cluster.states().get(node) == "up", 120)
     need(failed or cluster.disturbed, "the copy was over before it was disturbed")
     need(not failed or eventually("a term", lambda: cluster.status(leader)["shards"])[0]["term"] == term, "there was an election, which may end a copy")
-    promise(not failed, f"under one leader, in one term, {disturbance} made the copy begin again: {failed[:1]}")
+    promise(not failed, f"under one leader, in one term, {disturbance} made the copy begin again: its first files were thrown away")
     print("one copy was enough, and it kept what it had before")

@@ -140,10 +140,13 @@ class Ward(Hospital):
         self.do("init", "--nodes", self.endpoints(), "--shards", 3, *args), self.settle()
 
     def roll(self, **settings: int) -> None:
-        """Restarts the nodes one at a time, in this version."""
+        """Restarts the nodes one at a time."""
         self.settings.update(settings)
         for number, name in enumerate(self.nodes, 1):
-            self.configure(number), self.stop(name), self.old.discard(name), self.start(name), self.settle(node=name)
+            self.configure(number), self.stop(name), self.start(name), self.settle(node=name)
+
+    def upgrade(self) -> None:
+        self.stop(*self.nodes), self.old.clear(), self.start(*self.nodes), self.settle()
 
     def await_words(self, words: str, node: str | None = None, seconds: int = 60) -> None:
         def found() -> list[str]:

@@ -1,4 +1,5 @@
-"""The upgrade to the new engine, which stops all nodes. These plans replace the rolling ones there."""
+"""The upgrade from an earlier release, which stops all nodes."""
+import itertools
 import json
 import os
 import signal
@@ -6,13 +7,22 @@ import time
 from typing import Callable
 
 import model
-from drill import path
+from drill import Drill, increment, path
 from plans import REPLACE, SERVE, names
 from rig import Node, Process, need, together, wait_for
-from upkeep import EVENT, Upkeep
+
+EARLIER = {"upgrade": "37e73a2e", "long_upgrade": "cffc0f2"}  # the last release, and the one before it
+EVENT = {"events": [{"database": model.BULK, "type": "order", "value": 1}]}
 
 
-class Conversion(Upkeep):
+class Conversion(Drill):
+    def before_upgrade(self, plan: str = "upgrade") -> None:
+        setup = self.rig.setup
+        setup.update({"new node": setup["node"], "new cli": setup["cli"], "earlier node": setup[f"{plan} node"], "node": setup[f"{plan} node"], "cli": setup[f"{plan} cli"]})
+
+    def before_long_upgrade(self) -> None:
+        self.before_upgrade("long_upgrade")
+
     def start_as(self, node: Node, version: str) -> None:
         node.command = self.rig.setup[f"{version} node"] + node.command[-3:]
         node.start()
@@ -51,6 +61,14 @@ class Conversion(Upkeep):
         (earlier := Process(self.rig, f"{node.name}-earlier", self.rig.setup["earlier node"] + node.command[-3:], **node.options)).start()
         self.verdict(wait_for(earlier.child.poll, 60), "an earlier version did not refuse a converted folder", "P117")
         earlier.stop()
+
+    def too_early(self) -> None:
+        """A node that took one of these for an older kind of request would drop an event, or not wait."""
+        part, wait = json.loads(increment(model.BULK)), {"wait_for": [model.BULK]}
+        for node, (method, verb, body) in itertools.product(self.rig.nodes, [("PATCH", "", {**part, **EVENT}), ("PATCH", "", EVENT), ("PATCH", "", {**part, **wait}), ("POST", "/lock", wait)]):
+            answer = need("an answer", lambda: (it := self.rig.ask(node, path("early", verb), method, json.dumps(body)))[0] in (200, 400) and it, 30)
+            self.verdict(answer[1].get("code") == "INVALID", "events or a wait were not refused before the upgrade", "P113", detail=[node, body, answer])
+        self.verdict(self.read("early") == (0, {}), "a request that came too early was saved in part", "P113")
 
     def convert(self) -> None:
         rig, (first, second, last) = self.rig, self.random.sample(self.everyone(), 3)

@@ -1,4 +1,4 @@
-"""Upgrades, growth, clocks and budgets."""
+"""Growth, clocks and budgets."""
 import itertools
 import json
 import signal
@@ -10,66 +10,10 @@ from drill import Drill, increment, path
 from plans import REPLACE, SERVE, SICK, names
 from rig import Node, clock, need, together, wait_for
 
-EARLIER = {"upgrade": "37e73a2e", "long_upgrade": "cffc0f2"}  # the last release, and the one before it
-EVENT = {"events": [{"database": model.BULK, "type": "order", "value": 1}]}
 RECEIPT = 30  # seconds, instead of ten minutes
 
 
 class Upkeep(Drill):
-    # Upgrades
-
-    def before_upgrade(self, plan="upgrade"):
-        setup = self.rig.setup
-        setup.update({"new node": setup["node"], "new cli": setup["cli"], "earlier node": setup[f"{plan} node"], "node": setup[f"{plan} node"], "cli": setup[f"{plan} cli"]})
-
-    def before_long_upgrade(self) -> None:
-        self.before_upgrade("long_upgrade")
-
-    def roll(self, node, version):
-        others = [each for each in self.everyone() if each is not node]
-        with self.fault(f"restart as the {version} version", [node], "P61", "P81"), self.expect("serve", "P61", "P81", nodes=names(others), limit=SERVE):
-            node.stop(signal.SIGTERM)
-            node.command = self.rig.setup[f"{version} node"] + node.command[-3:]
-            node.start()
-            self.settle("P61", "P81")
-            time.sleep(2)
-
-    def plan_upgrade(self) -> None:
-        """The last release is upgraded node by node. One node goes back, and leaders are killed while versions are mixed."""
-        self.upgrade("resync", "stock")
-        for name in "pg_parts", "pg_columns", "my_parts", "my_columns":
-            self.verify(name)
-
-    def plan_long_upgrade(self) -> None:
-        """Not in the default run. The same from the release before that."""
-        self.upgrade("give-up", "stock", "x", "--token", 1, "--reason", "check", "--yes")
-
-    def upgrade(self, *too_new: object) -> None:
-        self.rig.setup["cli"] = self.rig.setup["new cli"]
-        first, second, last = self.random.sample(self.everyone(), 3)
-        self.roll(first, "new")
-        self.roll(second, "new")
-        with self.fault("versions are mixed", [], "P81"):
-            self.shuffled(self.split, lambda: self.stop_leader(signal.SIGKILL), lambda: self.kill_all(power=True))
-            self.refused(f"{too_new[0]} while versions are mixed", "P81", "database", *too_new, saying=last.name)
-            self.too_early()
-        self.roll(first, "earlier")
-        self.roll(last, "new")
-        self.roll(first, "new")
-        reached = lambda: (status := self.rig.status()) and all(node["format"] == status["format"] for node in status["nodes"])
-        self.verdict(wait_for(reached, REPLACE), "the cluster did not reach the new format", "P81", detail=self.trouble())
-        self.bad_disk("empty")
-        answer = self.insist(path("early"), "PATCH", json.dumps({**EVENT, "wait_for": [model.BULK], "wait_ms": 3000}))
-        self.verdict("deliveries" in answer and self.read("early") == (answer["version"], {}), "events and waiting did not work after an upgrade", "P113", detail=answer)
-
-    def too_early(self) -> None:
-        """A node that took one of these for an older kind of request would drop an event, or not wait."""
-        part, wait = json.loads(increment(model.BULK)), {"wait_for": [model.BULK]}
-        for node, (method, verb, body) in itertools.product(self.rig.nodes, [("PATCH", "", {**part, **EVENT}), ("PATCH", "", EVENT), ("PATCH", "", {**part, **wait}), ("POST", "/lock", wait)]):
-            answer = need("an answer", lambda: (it := self.rig.ask(node, path("early", verb), method, json.dumps(body)))[0] in (200, 400) and it, 30)
-            self.verdict(answer[1].get("code") == "INVALID", "events or a wait were not refused while versions are mixed", "P113", detail=[node, body, answer])
-        self.verdict(self.read("early") == (0, {}), "a request that came too early was saved in part", "P113")
-
     # Growth
 
     def without_placement(self):
