@@ -1,4 +1,4 @@
-# A restore took an unsplit parent for its child
+# LB8. A restore took an unsplit parent for its child
 
 **How it showed.** By reading. Of several data folders, one had stopped before a split, and none of the others held the child. The restore would have brought the child's keys back as of that stop, without a word.
 
@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `BestCopiesTest`.
+**Test.** `BestCopiesTest`, and the case LB8.
