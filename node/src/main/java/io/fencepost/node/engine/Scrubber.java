@@ -64,7 +64,7 @@ final class Scrubber implements AutoCloseable {
   }
 
   /** A replica without peers is left running, since its state is then the only sound copy. */
-  private static void found(RuntimeException flaw, long index, ReplicaHost host) {
+  private static void found(Exception flaw, long index, ReplicaHost host) {
     if (index != host.snapshotIndex() || host.isStopped()) {
       return; // What was read has been replaced meanwhile.
     }

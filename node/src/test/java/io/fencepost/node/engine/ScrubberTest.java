@@ -66,7 +66,8 @@ class ScrubberTest {
     for (Path file : MoreFiles.listFiles(folder)) {
       String content = Files.readString(file, ISO_8859_1);
       if (content.contains(word)) {
-        Files.writeString(file, content.replace(word, "?".repeat(word.length())), ISO_8859_1, WRITE);
+        Files.writeString(
+            file, content.replace(word, "?".repeat(word.length())), ISO_8859_1, WRITE);
       }
     }
   }
