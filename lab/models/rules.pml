@@ -71,6 +71,13 @@ inline readWithout() {
 #define mark_before_each_batch        (without != 38)  /* marks */
 #define marks_name_their_reign        (without != 39)  /* marks */
 
+#define idle_shards_mark              (without != 61)  /* silence */
+#define silence_is_logged             (without != 62)  /* silence */
+#define silence_is_kept_apart         (without != 63)  /* silence */
+#define latest_disk_names_witnesses   (without != 64)  /* silence */
+#define reviews_wait_too              (without != 65)  /* silence */
+#define none_from_the_last_second     (without != 66)  /* silence */
+
 #define suspended_must_be_heard       (without != 18)  /* copies */
 #define suspension_ends_asking        (without != 58)  /* suspend */
 
