@@ -53,5 +53,5 @@ A mark now names its database. Hiding the marks of a fence that is another's was
 ## The price
 
 A batch of fresh updates waits for one more transaction, of five statements, so a busy database has up to twice as many commits. No acknowledgement waits. [The lag was measured](cost-of-the-repairs.md) only together with the digests.
-A database that gets no updates is marked at most four times a second while the shard changes, and an idle shard marks once or twice for each reign.
+A database that gets no updates is marked at most four times a second while the shard changes, and an idle shard marked once or twice for each reign, until [it had to every second](unmarked-times.md).
 A node has one such transaction under way for each database, which carries all its shards' marks. So a node that freezes inside one holds up its successor's deliveries to that database, until the server ends the transaction after two seconds.

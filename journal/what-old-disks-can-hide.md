@@ -13,6 +13,8 @@
 
 ## What no rule can notice
 
+The first two of these were later narrowed to one second: see [unmarked times](unmarked-times.md).
+
 In each case two runs look the same to every node that runs, and to every database that answers. In one the cluster must serve, and in the other serving is wrong.
 
 **TA1, and the rest of JL1.** All databases are paused, and node C is down. A and B are copied. In the first run they then lose power, and reboot on those very disks. In the second they save an update, stop, and reboot on the copies.

@@ -6,8 +6,8 @@
 
 **Cause.** Only replicas that had restarted without notes read the marks before an election.
 
-**Fix.** That of [TA3](TA3-reverted-machine-votes-with-a-peer-that-slept.md). A leader whose wall clock leaps also looks at the marks again, even if it is idle. A revert that no clock shows remains: see [what old disks can hide](../what-old-disks-can-hide.md).
+**Fix.** That of [TA3](TA3-reverted-machine-votes-with-a-peer-that-slept.md). A leader also looks at the marks every second, even if it is idle. A revert that no clock shows remains: see [what old disks can hide](../what-old-disks-can-hide.md).
 
 **Cost.** As for TA3.
 
-**Test.** `MarksTest.anIdleLeaderWhoseClockLeapsLooksAtTheMarksAgain`, and the case TA2.
+**Test.** `MarksTest.anIdleLeaderNoticesTheMarkOfAFutureThatItHasLost`, and the case TA2.

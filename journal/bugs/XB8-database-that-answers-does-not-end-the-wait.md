@@ -6,6 +6,8 @@
 
 **Cause.** A paused database gets no marks, so its answer does not vouch for a disk.
 
-**Why it is open.** No fix is sound beside [DC2](DC2-old-disks-serve-when-the-newer-mark-is-slow-or-down.md). Pause X and copy the disks. In one run the machines now lose power. In another they save an update, deliver it to Y, and are put back to the copies. With Y down, the disks and X are the same in both runs. Serving in the first means serving an old record in the second. Marking a paused database would write into the middle of its restore. The wait ends when Y returns, or by an override.
+**Why the wait stays.** Going on unasked is not sound beside [DC2](DC2-old-disks-serve-when-the-newer-mark-is-slow-or-down.md). Pause X and copy the disks. In one run the machines now lose power. In another they save an update, deliver it to Y, and are put back to the copies. With Y down, the disks and X are the same in both runs. Serving in the first means serving an old record in the second. Marking a paused database would write into the middle of its restore.
 
-**Test.** The case XB8, which is expected to fail.
+**Fix.** The only way out was an override, which made tokens leap and the silent database's parts unknown. Now `nodes confirm-disks` ends the wait at no cost, and status names it. See [unmarked times](../unmarked-times.md).
+
+**Test.** `MarkReadingsTest`, and the case XB8.

@@ -14,13 +14,24 @@ class Witnessed(Disks):
         if not self.running("archive"):
             self.start("archive")
 
+    def start(self, *names: str) -> None:
+        """A stale mark ends no wait, so it takes an operator's word, true or not, for the nodes to go on."""
+        super().start(*names)
+        if set(names) & set(self.nodes):
+            eventually("a leader", self.leads_once_confirmed, 60)
+
+    def leads_once_confirmed(self) -> bool:
+        status = self.status()
+        if alarm(status, "confirm-disks"):
+            self.command("nodes", "confirm-disks", "--yes")
+        return any(shard["leader"] for shard in status["shards"])
+
 
 def with_stale_witness(*options: str) -> Disks:
-    """A cluster with a second database. That is away from before the copies until their restore, and so lets old disks go on while the others are down."""
+    """A cluster with a second database. That is away from before the copies until their restore, and so does not show that they are old while the others are down."""
     return Witnessed(*options, databases="records,archive")
 
 
 def pause_witness(cluster: Disks) -> None:
-    """It is stopped, since the answer of a database that an operator has paused does not count."""
     time.sleep(1)
     cluster.stop("archive")

@@ -13,6 +13,7 @@ from plans import SERVE, between, names
 from rig import Node, Process, shell, wait_for
 
 TOLD = 40  # seconds from the nodes' start until status must say why they wait
+NOTICE = 4  # seconds in which a shard logs that a database takes no marks, or takes them again
 
 
 class Copies(Drill):
@@ -97,8 +98,10 @@ class Copies(Drill):
             self.settle("P95")
 
     def power_loss_with_every_database(self) -> None:
-        """This is the one wait for a database that the promises allow. It must end with the first, whichever that is."""
+        """This is the one wait for a database that the promises allow. It must end with the first, whichever that is, and need no operator."""
         first, *rest = owners = self.random.sample([*self.rig.stores.values(), self.rig.postgres, self.rig.mariadb], 5)
+        self.catch_up()
+        time.sleep(NOTICE)  # so that the shards know every database to be back from an earlier outage
         with self.fault("power loss of all nodes, while every database is down", self.everyone(), "P14", "P96"):
             for process in *self.everyone(), *owners:
                 process.stop()
@@ -111,6 +114,38 @@ class Copies(Drill):
             for owner in rest:
                 owner.start()
             self.settle()
+
+    def two_old_disks_that_nothing_marked(self) -> None:
+        """As `two_old_disks`, but every database is down from before the copies until the reboot. No mark shows them to be old, so only an operator may end the wait."""
+        a, b, c = self.random.sample(self.everyone(), 3)
+        with self.fault("two old disks from a time without marks", self.everyone(), "P14", "P15", "P96"):
+            with contextlib.ExitStack() as outages:
+                for owner in *self.rig.stores.values(), self.rig.postgres, self.rig.mariadb:
+                    outages.enter_context(self.outage(owner, "kill"))
+                time.sleep(NOTICE)
+                for node in a, b:
+                    self.copy_disk(node)
+                self.rig.block(*between([c], [a, b]))
+                self.serve([a, b], "P35", "P12", at_least=3)
+                for node in a, b:
+                    node.stop()
+            for node in a, b:
+                os.rename(node.data, f"{node.data}.own")
+                self.replace_disk(node, old=True)
+            self.rig.block()
+            with self.expect("silent", "P15", "P96", nodes=list(self.rig.nodes), clients=names(self.rig.java)):
+                a.start(), b.start()
+                self.listening(a, b)
+                self.interrogate([a, c], [b])
+                self.verdict(wait_for(lambda: "confirm their disks" in self.alarms(), TOLD), "no alarm asked to confirm the disks", "P96", detail=self.trouble())
+            for node in a, b:
+                node.stop(), node.forget()
+                shutil.rmtree(node.data), os.rename(f"{node.data}.own", node.data)
+            a.start(), b.start()
+            self.listening(a, b)
+            self.verdict(wait_for(lambda: "confirm their disks" in self.alarms(), TOLD), "no alarm asked to confirm the true disks", "P96", detail=self.trouble())
+            self.order("nodes", "confirm-disks", "--yes")
+            self.settle("P96")
 
     def outage_of_every_database(self) -> None:
         """Nothing but the reboot of a majority may wait for one."""
@@ -133,5 +168,6 @@ class Copies(Drill):
                       lambda: self.two_old_disks(notes=True))
 
     def plan_reboots(self) -> None:
-        """A machine is reverted with its memory, two reboot on old disks, and one or all lose power while every database is down."""
-        self.shuffled(self.reverted_machine, lambda: self.two_old_disks(notes=False), self.power_loss_with_every_database, self.outage_of_every_database)
+        """A machine is reverted with its memory, two reboot on old disks, with marks and without, and one or all lose power while every database is down."""
+        self.shuffled(self.reverted_machine, lambda: self.two_old_disks(notes=False), self.power_loss_with_every_database, self.outage_of_every_database,
+                      self.two_old_disks_that_nothing_marked)

@@ -62,7 +62,7 @@ class MarksTest {
   }
 
   @Test
-  void aDatabaseWithoutUpdatesIsMarkedOnASlowBeatAndNotAtAllWhileTheShardIsIdle() {
+  void aDatabaseWithoutUpdatesIsMarkedOnASlowBeatAndOnceASecondWhileTheShardIsIdle() {
     int before = node.pharmacy.markCalls;
     for (int i = 0; i < 100; i++) {
       node.save("records"); // In 1.5 s.
@@ -72,9 +72,47 @@ class MarksTest {
     assertThat(markOf(node.pharmacy).getIndex()).isGreaterThanOrEqualTo(lastUpdateAt);
     assertThat(node.pharmacy.markCalls - before).isBetween(6, 8);
 
-    int calls = node.records.markCalls + node.pharmacy.markCalls;
-    node.pass(60_000);
-    assertThat(node.records.markCalls + node.pharmacy.markCalls).isEqualTo(calls);
+    int calls = node.pharmacy.markCalls;
+    for (int second = 0; second < 60; second++) {
+      int copyEndsAt = node.log.size();
+      node.pass(1_000);
+      assertThat(markOf(node.pharmacy).getIndex()).isGreaterThan(copyEndsAt);
+    }
+    assertThat(node.pharmacy.markCalls - calls).isBetween(60, 61);
+    assertThat(node.shard.outline().getSilentList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itIsLoggedThatADatabaseTakesNoMarksButNotAtOnce(boolean hangs) {
+    node.pharmacy.hung = hangs;
+    node.pharmacy.down = !hangs;
+    node.save("records");
+    node.pass(1_000);
+    assertThat(node.shard.outline().getSilentList()).as("As in a power cut").isEmpty();
+    node.pass(1_000);
+    assertThat(node.shard.outline().getSilentList()).containsExactly(2);
+
+    startOn(node.log);
+    node.pass(500);
+    assertThat(node.shard.outline().getSilentList()).as("In the next reign").containsExactly(2);
+
+    node.pharmacy.hung = false;
+    node.pharmacy.down = false;
+    startOn(node.log);
+    node.pass(500);
+    assertThat(node.shard.outline().getSilentList()).isEmpty();
+  }
+
+  @Test
+  void aDatabaseThatIsResumedStaysSilentUntilItTakesAMark() {
+    pausePharmacy(true);
+    node.pass(2_000);
+    node.pharmacy.down = true;
+
+    pausePharmacy(false);
+
+    assertThat(node.shard.outline().getSilentList()).containsExactly(2);
   }
 
   @Test
@@ -165,15 +203,19 @@ class MarksTest {
 
   @Test
   void aLeaderThatWentBackWithinItsReignIsNoticedThoughItHasComeAsFarAgain() {
+    node.pass(300);
+    node.save("records");
     ShardMark.Builder forgotten = markOf(node.records).toBuilder();
     forgotten.getReignBuilder().setEntries(forgotten.getReign().getEntries() + 1);
-    node.pass(5_000);
+    node.save("pharmacy");
+    node.save("pharmacy"); // Both come before the next beat.
+    List<Long> delivered = List.copyOf(node.records.tokens);
     node.records.marks.put(0, forgotten.build());
 
     node.save("records");
     node.pass(1_000);
 
-    assertThat(node.records.tokens).isEmpty();
+    assertThat(node.records.tokens).isEqualTo(delivered);
     assertRefuses();
   }
 
@@ -303,12 +345,11 @@ class MarksTest {
   }
 
   @Test
-  void anIdleLeaderWhoseClockLeapsLooksAtTheMarksAgain() {
+  void anIdleLeaderNoticesTheMarkOfAFutureThatItHasLost() {
     ShardMark.Builder later = markOf(node.records).toBuilder();
     later.getReignBuilder().setNumber(9);
     node.records.marks.put(0, later.build());
 
-    node.wallAheadMillis = 60_000;
     node.pass(2_000);
 
     assertRefuses();

@@ -115,10 +115,20 @@ final class Guard {
 
   void peerRestarted(NodeId peer) {
     inquiry.forget(peer);
+    stopWaitingForMarks();
   }
 
+  /** The wait for the marks may be long, and a peer may meanwhile get its latest disk back. */
   void peerChanged(NodeId peer) {
-    inquiry.askAgain(peer);
+    if (marks == Marks.ASKED && !store.host.isHeard(peer)) {
+      peerRestarted(peer);
+    } else {
+      inquiry.askAgain(peer);
+    }
+  }
+
+  private void stopWaitingForMarks() {
+    marks = marks == Marks.ASKED ? Marks.UNASKED : marks;
   }
 
   void marked(Position committed) {
@@ -212,8 +222,11 @@ final class Guard {
     } else if (floor != null
         && survey.names(store.self)
         && (survey.isSufficient(announced) || (goesOn && announced && hasMarks()))) {
-      review(survey);
-      return Finding.NOTHING;
+      // Rule reviews_wait_too: the floor's holder may have come back on an old disk.
+      if (!lowersFloor(survey) || !survey.needsMarks() || hasMarks()) {
+        review(survey);
+        return Finding.NOTHING;
+      }
     }
     inquiry.ask(survey.toHear());
     return Finding.NOTHING;
@@ -253,10 +266,14 @@ final class Guard {
    * next. Any later survey bounds what was forgotten just as well, so a lower one counts.
    */
   private void review(Survey survey) {
-    if (survey.best().max(mark).isBehind(requireNonNull(floor))) {
+    if (lowersFloor(survey)) {
       setFloor(survey.best());
     }
     endRound(survey);
+  }
+
+  private boolean lowersFloor(Survey survey) {
+    return survey.best().max(mark).isBehind(requireNonNull(floor));
   }
 
   private void setFloor(Position best) {
@@ -270,7 +287,7 @@ final class Guard {
   }
 
   private void endRound(Survey survey) {
-    marks = marks == Marks.ASKED ? Marks.UNASKED : marks;
+    marks = Marks.UNASKED;
     stopWaitingForLastAnswer();
     idleBefore = survey.idle();
     lostWithEveryCopy = survey.lostWithEveryElectableCopy();
@@ -310,6 +327,7 @@ final class Guard {
         store.log.configurations().stream().filter(c -> c.index() > settled.index()).toList(),
         floor,
         store.state().loss(),
-        store.last().index() > 0 && !store.members().isVoter(store.self));
+        store.last().index() > 0 && !store.members().isVoter(store.self),
+        store.host.witnesses());
   }
 }

@@ -1,5 +1,6 @@
 package io.fencepost.raft;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,7 @@ public sealed interface Message {
    * @param floor what its log must still reach, {@link Position#NONE} if nothing, or null if it has
    *     not yet learned that
    * @param idle whether it has a log, but cannot stand
+   * @param witnesses as in {@link RaftHost#witnesses}
    */
   record Answer(
       long round,
@@ -109,6 +111,7 @@ public sealed interface Message {
       List<Configuration> later,
       @Nullable Position floor,
       ReplicaState.@Nullable Loss loss,
-      boolean idle)
+      boolean idle,
+      ByteString witnesses)
       implements Promise {}
 }

@@ -1,5 +1,7 @@
 package io.fencepost.raft;
 
+import com.google.protobuf.ByteString;
+
 /**
  * All that a replica asks of its node. Nothing here may block, or call the replica back before it
  * returns, except that the four calls of the state machine may propose and confirm.
@@ -53,6 +55,14 @@ public interface RaftHost {
    * one has answered, or at once if there are none.
    */
   void readMarks();
+
+  /**
+   * What the disk says of which databases were getting marks. The replica only passes it on to
+   * those who ask, since the latest disk must decide whose marks can end a {@link Doubt}.
+   */
+  default ByteString witnesses() {
+    return ByteString.EMPTY;
+  }
 
   /**
    * Rises whenever the process has stood still for long or its wall clock has leapt, even if that

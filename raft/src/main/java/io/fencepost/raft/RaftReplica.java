@@ -380,10 +380,10 @@ public final class RaftReplica {
     return leader == null ? Map.of() : leader.acknowledged();
   }
 
-  /** The end of the best log that the guard has heard of, while it asks. Otherwise its own. */
-  public Position bestLog() {
-    Survey survey = guard.unfinishedSurvey();
-    return survey == null ? store.last() : survey.best();
+  /** Null unless the guard waits for {@link #marked}. */
+  public @Nullable Doubt doubt() {
+    Survey survey = guard.waitsForMarks() ? guard.unfinishedSurvey() : null;
+    return survey == null ? null : survey.doubt();
   }
 
   /** What a start would find, once all is synced. */

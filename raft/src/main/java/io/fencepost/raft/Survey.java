@@ -148,6 +148,12 @@ final class Survey {
             .anyMatch(it -> isMajority(Sets.union(it, suspended), this::vouchesForNothing));
   }
 
+  /** Rule latest_disk_names_witnesses. */
+  Doubt doubt() {
+    return new Doubt(
+        best, answers.values().stream().map(Answer::witnesses).toList(), restsOnDisks());
+  }
+
   private boolean vouchesForNothing(NodeId node) {
     return !answers.containsKey(node) || isInDoubt(node);
   }

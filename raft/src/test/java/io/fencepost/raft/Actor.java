@@ -132,7 +132,7 @@ final class Actor implements RaftHost {
       replica.fetchEnded(fetches.remove(0));
       busy = true;
     }
-    if (wantsMarks && mark != null) {
+    if (wantsMarks && mark != null && replica.doubt() != null) {
       wantsMarks = false;
       replica.marked(mark);
     }

@@ -233,9 +233,50 @@ class GuardTest extends Scene {
     assertThat(a.status().waitsForMarks()).isTrue();
 
     old.keySet().forEach(actor -> actor.mark = committed);
+    stage.pass(100);
+    old.keySet().forEach(actor -> actor.mark = null);
     stage.pass(2_000);
 
     assertThat(List.of(a, b, c)).noneMatch(stage::canElect);
+  }
+
+  @Test
+  void aFloorWhoseHolderComesBackOnAnOldDiskIsLoweredOnlyOnceTheMarksAllowIt() {
+    stage.lose(Stage.of(Message.Append.class).and(Stage.to(c)));
+    Map<Actor, List<LogRecord>> old = Map.of(a, a.copyOfDisk(), b, b.copyOfDisk());
+    stage.commit(a, "x");
+    stage.lose(Stage.of(Message.Append.class));
+    List.of(a, b, c).forEach(actor -> actor.mark = null);
+    b.restartOn(requireNonNull(old.get(b)));
+    stage.pass(100);
+    a.restartOn(requireNonNull(old.get(a)));
+    stage.heal();
+
+    assertThat(List.of(a, b, c)).noneMatch(stage::canElect);
+
+    List.of(a, b, c).forEach(actor -> actor.mark = Position.NONE);
+    stage.pass(1_000);
+    stage.elect(b);
+  }
+
+  @Test
+  void aPeerThatStopsDuringTheWaitForTheMarksMustBeHeardAgain() {
+    stage.isolate(c);
+    Map<Actor, List<LogRecord>> old = Map.of(a, a.copyOfDisk(), b, b.copyOfDisk());
+    stage.commit(a, "x");
+    List<LogRecord> latest = a.copyOfDisk();
+    old.forEach(Actor::restartOn);
+    old.keySet().forEach(actor -> actor.mark = null);
+    stage.heal();
+
+    stage.isolate(a);
+    a.restartOn(latest);
+    old.keySet().forEach(actor -> actor.mark = Position.NONE);
+    stage.pass(100);
+    assertThat(List.of(b, c)).noneMatch(stage::canElect);
+
+    stage.heal();
+    stage.elect(a);
   }
 
   @Test

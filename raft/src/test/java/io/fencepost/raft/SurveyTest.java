@@ -2,6 +2,7 @@ package io.fencepost.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.raft.Message.Answer;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,6 @@ class SurveyTest {
 
   private static Answer answer(
       Position last, @Nullable Position floor, ReplicaState.@Nullable Loss loss, boolean idle) {
-    return new Answer(0, 2, last, SETTLED, MEMBERS, List.of(), floor, loss, idle);
+    return new Answer(0, 2, last, SETTLED, MEMBERS, List.of(), floor, loss, idle, ByteString.EMPTY);
   }
 }

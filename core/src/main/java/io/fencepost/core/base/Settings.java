@@ -35,6 +35,11 @@ import io.fencepost.protocol.Limits;
  *     It is off because the others lose: the peak's p99 was 33 to 44 ms against 20 to 33, and a
  *     convoy made about a quarter as many updates. Turn it on if most functions are slow, and their
  *     callers cannot ask for it themselves. See journal/working-ahead.md
+ * @param confirmDisksAfterReboot whether this node's replicas wait for an operator after every
+ *     reboot of most of their machines. No copy can then pass for the latest disk, not even one
+ *     from the last second before the marks ceased. It is off because every power cut would wait
+ *     for a person. Turn it on, for all nodes, if machines may be put back from snapshots and
+ *     somebody is always on call. See journal/unmarked-times.md
  */
 public record Settings(
     int maxHoldMillis,
@@ -56,7 +61,8 @@ public record Settings(
     long storeMemoryBytes,
     int suspendAfterMillis,
     int replaceAfterMillis,
-    boolean lockFirst) {
+    boolean lockFirst,
+    boolean confirmDisksAfterReboot) {
 
   public static final Settings DEFAULTS =
       new Settings(
@@ -79,7 +85,8 @@ public record Settings(
           /* storeMemoryBytes= */ 0,
           /* suspendAfterMillis= */ 60_000,
           /* replaceAfterMillis= */ 5 * 60_000,
-          /* lockFirst= */ false);
+          /* lockFirst= */ false,
+          /* confirmDisksAfterReboot= */ false);
 
   public Settings {
     atLeast(10, maxHoldMillis, "max_hold_millis");

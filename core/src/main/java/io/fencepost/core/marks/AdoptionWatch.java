@@ -13,7 +13,6 @@ import java.util.List;
  * them. Such rows have no token to read back. But the shard's mark goes back with the database.
  */
 final class AdoptionWatch {
-  private static final long LOOK_NANOS = 2_000_000_000L;
   private static final Comparator<ShardMark> BY_AGE =
       Comparator.comparingLong((ShardMark mark) -> mark.getReign().getNumber())
           .thenComparingLong(mark -> mark.getReign().getEntries());
@@ -25,22 +24,14 @@ final class AdoptionWatch {
   /** The last adoption before the change that is under way. */
   private long covered;
 
-  private long nextLookNanos;
-
   AdoptionWatch(ApplyQueue queue, Ports ports, MarkLog log) {
     this.queue = queue;
     this.ports = ports;
     this.log = log;
   }
 
-  /** Only a change of the mark shows it. */
-  boolean wantsLook() {
-    return queue.witnesses().lastAdoption() > 0 && ports.nanoClock().getAsLong() >= nextLookNanos;
-  }
-
   void sending() {
     covered = queue.witnesses().lastAdoption();
-    nextLookNanos = ports.nanoClock().getAsLong() + LOOK_NANOS;
   }
 
   /** The database's answer to the change that was to write {@code next}. */

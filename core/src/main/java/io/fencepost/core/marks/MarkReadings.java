@@ -29,11 +29,26 @@ public final class MarkReadings {
   /** How long a vote waits for the databases, if no disk is in doubt. */
   private static final long GLANCE_NANOS = 2_000_000_000;
 
+  /** What it takes to believe disks that no mark shows to be old. */
+  public enum Proof {
+    /** An answer from one of the {@link Witnesses}, or from any database if there are none. */
+    ANY_DATABASE,
+
+    /** An answer from one of those, or an operator's word if there are none. */
+    WITNESS,
+
+    /** An operator's word. */
+    OPERATOR,
+
+    /** Nothing more, since that word was given. */
+    GIVEN
+  }
+
   /**
    * One replica's question.
    *
-   * @param known what its disk says of the shard's history, and of the databases that had marks or
-   *     were paused. That disk is in doubt, so it never excuses a wait.
+   * @param known what the disks say of the shard's history, and of the databases that were getting
+   *     marks. They are in doubt, so they never excuse a wait.
    * @param lastHistory the latest that its node has heard of
    * @param sinceNanos when it began to doubt. A reading from before that may lack the latest mark.
    * @param logTerm with {@code logIndex}, the end of the best log among the shard's replicas
@@ -75,19 +90,35 @@ public final class MarkReadings {
     }
   }
 
-  /** Empty if the election may go ahead. Otherwise why not. */
+  /** Empty if the election may go ahead. Otherwise why not. No proof outweighs a mark. */
   public Optional<MarksReport> objection(
-      Question question, List<Database> databases, long nowNanos) {
+      Question question, Proof proof, List<Database> databases, long nowNanos) {
     boolean allEnded = haveAllEnded(question, databases);
-    boolean heardEnough =
-        isVouchedFor(question, databases)
-            && (allEnded || nowNanos - question.sinceNanos() >= GRACE_NANOS);
+    boolean waitedEnough = allEnded || nowNanos - question.sinceNanos() >= GRACE_NANOS;
     return unreached(question, databases, mark -> true)
-        .or(
-            () ->
-                heardEnough
-                    ? Optional.empty()
-                    : Optional.of(MarksReport.newBuilder().setUnread(allEnded).build()));
+        .or(() -> lackOf(proof, question, databases, waitedEnough))
+        .or(() -> waitedEnough ? Optional.empty() : Optional.of(MarksReport.getDefaultInstance()));
+  }
+
+  private Optional<MarksReport> lackOf(
+      Proof proof, Question question, List<Database> databases, boolean waitedEnough) {
+    MarksReport.Builder report = MarksReport.newBuilder();
+    if (proof == Proof.OPERATOR) {
+      return Optional.of(report.setConfirmationDemanded(true).build());
+    } else if (proof == Proof.GIVEN || databases.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Database> witnesses = Witnesses.among(databases, question.known());
+    if (witnesses.isEmpty() && proof == Proof.WITNESS) {
+      return Optional.of(report.setUnmarked(true).build());
+    }
+    List<Database> asked = witnesses.isEmpty() ? databases : witnesses;
+    if (waitedEnough) {
+      asked.stream()
+          .filter(it -> !isFresh(latestAnswer.get(it.getId()), question))
+          .forEach(it -> report.addUnread(it.getName()));
+    }
+    return isVouchedFor(question, asked) ? Optional.empty() : Optional.of(report.build());
   }
 
   /**
@@ -123,17 +154,12 @@ public final class MarkReadings {
     return databases.stream().allMatch(it -> isFresh(latest.get(it.getId()), question));
   }
 
-  /**
-   * A paused database gets no marks, so its answer counts only if there is no other kind. Nor does
-   * an answer without a mark, while a database that has had one is silent.
-   */
-  private boolean isVouchedFor(Question question, List<Database> databases) {
+  /** An answer without a mark does not count while a database that has had one is silent. */
+  private boolean isVouchedFor(Question question, List<Database> witnesses) {
     LineageImage known = question.known();
-    List<Database> unpaused =
-        databases.stream().filter(it -> !known.getPausedList().contains(it.getId())).toList();
-    boolean anyAnswered = databases.isEmpty();
+    boolean anyAnswered = false;
     boolean aMarkIsUnread = false;
-    for (Database witness : unpaused.isEmpty() ? databases : unpaused) {
+    for (Database witness : witnesses) {
       if (!isFresh(latestAnswer.get(witness.getId()), question)) {
         aMarkIsUnread |= known.getMarkedList().contains(witness.getId());
       } else if (markOfAnyHistoryIn(witness, question).isPresent()) {

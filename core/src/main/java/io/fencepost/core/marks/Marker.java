@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One database's mark, for one reign. It is written before a batch that it does not cover yet, and
- * otherwise on a slow beat while the shard changes. One change is under way at most.
+ * otherwise on a slow beat while the shard changes, and once a second while it is idle. One change
+ * is under way at most.
  */
 final class Marker {
   private static final long BEAT_MILLIS = 250;
+
+  private static final long IDLE_BEAT_MILLIS = 1_000;
 
   /** Spreads the databases over the beat. */
   private static final long OFFSET_MILLIS = 97;
@@ -32,6 +35,7 @@ final class Marker {
   private final ApplyQueue queue;
   private final Markers reign;
   private final AdoptionWatch adoptions;
+  private final SilenceWatch silence;
 
   /** The batches that the change under way covers, and those that need a later one. */
   private final List<Held> riding = new ArrayList<>();
@@ -55,12 +59,22 @@ final class Marker {
   private boolean underWay;
   private boolean everTaken;
   private long lastBeat;
+  private long lastIdleBeat;
   private long restsUntilNanos;
 
-  Marker(ApplyQueue queue, Markers reign, AdoptionWatch adoptions) {
+  Marker(ApplyQueue queue, Markers reign, AdoptionWatch adoptions, SilenceWatch silence) {
     this.queue = queue;
     this.reign = reign;
     this.adoptions = adoptions;
+    this.silence = silence;
+  }
+
+  /**
+   * An entry without updates was committed, as one is every second. Its mark shows every copy from
+   * before it to be old, even if no database can be marked by the time of the next update.
+   */
+  void logMovedOn() {
+    due |= idleBeat() != lastIdleBeat;
   }
 
   /** Something was committed that no mark covers, whose updates have at least that token. */
@@ -89,12 +103,14 @@ final class Marker {
   }
 
   void advance() {
-    due |= adoptions.wantsLook();
     if (queue.isPaused()) {
       fallBehind(0); // It may come back from a backup.
       fail(waiting, "The batch was held back.");
     } else if (reign.hasLoggedLoss()) {
       fail(waiting, HALTED);
+    }
+    if (hasWork() && reign.mayMark()) {
+      silence.isBehind(nowNanos());
     }
     sendIfDue();
   }
@@ -118,6 +134,11 @@ final class Marker {
     return (reign.ports().wallClock().getAsLong() + offsetMillis) / BEAT_MILLIS;
   }
 
+  /** Idle shards all log an entry as it begins. */
+  private long idleBeat() {
+    return reign.ports().wallClock().getAsLong() / IDLE_BEAT_MILLIS;
+  }
+
   private void send(ShardMark present) {
     ShardMark next = present.toBuilder().setDatabase(queue.database().getId()).build();
     MarkChange.Builder building = MarkChange.newBuilder().setNext(next);
@@ -133,6 +154,7 @@ final class Marker {
     entriesSentBefore = entriesSent;
     entriesSent = next.getReign().getEntries();
     lastBeat = beat();
+    lastIdleBeat = idleBeat();
     restsUntilNanos = nowNanos() + LEAST_GAP_NANOS;
     reign
         .port()
@@ -160,6 +182,11 @@ final class Marker {
       restsUntilNanos = 0;
     } else if (beforeDelivery && !held.contains(next)) {
       failed("The database did not take the shard's mark.");
+    } else if (reign.wasEverMarked(queue.database())) {
+      due = true; // It must count as behind.
+      restsUntilNanos = nowNanos() + REST_AFTER_FAILURE_NANOS;
+    } else {
+      silence.keptUp(); // It takes no mark before its first update.
     }
     waiting.addAll(riding);
     riding.clear();
@@ -177,6 +204,7 @@ final class Marker {
 
   private void taken() {
     takenBelow = sentBelow;
+    silence.keptUp();
     if (!everTaken) {
       everTaken = true;
       reign.markedFirst(queue.database());

@@ -44,9 +44,6 @@ public final class Markers implements Databases {
           Code.NO_QUORUM,
           "The shard serves nothing, because a database shows that its disks have lost updates. See `fencepost status`.");
 
-  /** Ticks come every second at least. */
-  private static final long CLOCK_LEAP_MILLIS = 3_000;
-
   private static final long PAUSE_PATIENCE_NANOS = 1_000_000_000;
 
   private record Pause(Runnable log, Runnable reignEnded) {}
@@ -58,7 +55,6 @@ public final class Markers implements Databases {
   private final MarkLog log;
   private final Map<Integer, Marker> markers = new TreeMap<>();
   private final Map<Pause, Long> pausesDueNanos = new LinkedHashMap<>();
-  private long tickedMillis;
   private boolean naming;
   private boolean suspectsLoss;
   private boolean ended;
@@ -70,14 +66,11 @@ public final class Markers implements Databases {
     this.ports = ports;
     this.marking = marking;
     this.log = log;
-    state
-        .queues()
-        .all()
-        .forEach(
-            it ->
-                markers.put(
-                    it.database().getId(),
-                    new Marker(it, this, new AdoptionWatch(it, ports, log))));
+    for (ApplyQueue queue : state.queues().all()) {
+      int id = queue.database().getId();
+      SilenceWatch silence = new SilenceWatch(id, state.lineage(), log);
+      markers.put(id, new Marker(queue, this, new AdoptionWatch(queue, ports, log), silence));
+    }
   }
 
   /** Why the reign must take no request, if it must not. */
@@ -102,25 +95,16 @@ public final class Markers implements Databases {
       }
       log.add(note.build());
     }
-    lookAgainIfTheClockLeapt();
     long nowNanos = ports.nanoClock().getAsLong();
     List.copyOf(Maps.filterValues(pausesDueNanos, due -> due <= nowNanos).keySet())
         .forEach(this::letPass);
     markers.values().forEach(Marker::advance);
   }
 
-  /** So it does when a machine that was reverted with its memory learns the time. */
-  private void lookAgainIfTheClockLeapt() {
-    long nowMillis = ports.wallClock().getAsLong();
-    if (Math.abs(nowMillis - tickedMillis) > CLOCK_LEAP_MILLIS) {
-      markers.values().forEach(marker -> marker.fallBehind(0));
-    }
-    tickedMillis = nowMillis;
-  }
-
   /** The state has just replayed that entry of this reign. */
   public void replayed(LogEntry entry) {
     if (entry.getIntentsCount() + entry.getControlsCount() + entry.getReserveTokens() == 0) {
+      markers.values().forEach(Marker::logMovedOn);
       return;
     }
     long lowestToken = Long.MAX_VALUE;
@@ -241,6 +225,14 @@ public final class Markers implements Databases {
   /** No database is then marked or offered anything, since any may hold more of the lost past. */
   boolean isHalted() {
     return suspectsLoss || hasLoggedLoss();
+  }
+
+  boolean mayMark() {
+    return naming && !isHalted();
+  }
+
+  boolean wasEverMarked(Database database) {
+    return state.lineage().wasEverMarked(database.getId());
   }
 
   boolean hasLoggedLoss() {

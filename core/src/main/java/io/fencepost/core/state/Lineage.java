@@ -24,6 +24,7 @@ public final class Lineage {
 
   private final ArrayDeque<NamedReign.Builder> reigns = new ArrayDeque<>();
   private final Set<Integer> marked;
+  private final Set<Integer> silent;
   private final Map<Integer, Long> unmarkedFrom;
   private final Map<Integer, Long> doubtedFrom;
   private final Map<Integer, Long> forkedFrom;
@@ -36,6 +37,7 @@ public final class Lineage {
   public Lineage(LineageImage image) {
     image.getReignsList().forEach(reign -> reigns.add(reign.toBuilder()));
     marked = new TreeSet<>(image.getMarkedList());
+    silent = new TreeSet<>(image.getSilentList());
     unmarkedFrom = new TreeMap<>(image.getUnmarkedFromMap());
     doubtedFrom = new TreeMap<>(image.getDoubtedFromMap());
     forkedFrom = new TreeMap<>(image.getForkedFromMap());
@@ -112,14 +114,28 @@ public final class Lineage {
         && reigns.stream().noneMatch(it -> (int) it.getName() == mark.getIdleSince());
   }
 
-  /** What an election needs to know. */
+  public boolean isSilent(int database) {
+    return silent.contains(database);
+  }
+
+  public boolean wasEverMarked(int database) {
+    return marked.contains(database);
+  }
+
+  /** What an election needs to know. The latest reign dates it. */
   public LineageImage outline() {
-    return LineageImage.newBuilder().setHistory(history).addAllMarked(marked).build();
+    LineageImage.Builder outline =
+        LineageImage.newBuilder().setHistory(history).addAllMarked(marked).addAllSilent(silent);
+    Optional.ofNullable(reigns.peekLast())
+        .map(NamedReign.Builder::build)
+        .ifPresent(outline::addReigns);
+    return outline.build();
   }
 
   LineageImage image() {
     LineageImage.Builder image =
         outline().toBuilder()
+            .clearReigns()
             .setForgottenThrough(forgottenThrough)
             .setLossShownBy(lossShownBy)
             .setIdleSince(idleSince)
@@ -151,6 +167,8 @@ public final class Lineage {
       unmarkedFrom.forEach((id, token) -> forkedFrom.put(id, Math.max(token, afterOutageFrom)));
     }
     marked.addAll(note.getMarkedList());
+    silent.addAll(note.getFellSilentList());
+    note.getSilentNoMoreList().forEach(silent::remove);
     note.getMarkedList().forEach(unmarkedFrom::remove);
     note.getMarkedList().forEach(doubtedFrom::remove);
   }

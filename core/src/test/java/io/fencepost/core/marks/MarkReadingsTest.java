@@ -2,6 +2,7 @@ package io.fencepost.core.marks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.core.marks.MarkReadings.Proof;
 import io.fencepost.core.marks.MarkReadings.Question;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.LineageImage;
@@ -9,6 +10,7 @@ import io.fencepost.protocol.MarksReport;
 import io.fencepost.protocol.ShardMark;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MarkReadingsTest {
@@ -17,14 +19,13 @@ class MarkReadingsTest {
   private static final Database LAB = Database.newBuilder().setId(2).setName("lab").build();
   private static final MarksReport READING = MarksReport.getDefaultInstance();
 
-  private static final MarksReport UNREAD = MarksReport.newBuilder().setUnread(true).build();
-
   private final MarkReadings readings = new MarkReadings();
   private final LineageImage.Builder known = LineageImage.newBuilder().addMarked(1).addMarked(2);
   private List<Database> listed = List.of(RECORDS, LAB);
   private long nowNanos;
   private long sinceNanos;
   private long lastHistory;
+  private Proof proof = Proof.WITNESS;
 
   @Test
   void aLogMustReachTheBestMarkOfItsShardByTermAndThenByIndex() {
@@ -44,24 +45,54 @@ class MarkReadingsTest {
     fail(RECORDS);
     fail(LAB);
     nowNanos += 3_600 * SECOND;
-    assertThat(objection(1, 1).orElseThrow().getUnread()).isTrue();
+    assertThat(objection(1, 1).orElseThrow().getUnreadList()).containsExactly("records", "lab");
 
     answer(LAB);
-    assertThat(objection(1, 1)).as("After an answer without a mark").contains(UNREAD);
+    assertThat(objection(1, 1)).as("After an answer without a mark").contains(unread(RECORDS));
     answer(LAB, mark(1, 1));
     assertThat(objection(1, 1)).isEmpty();
   }
 
   @Test
-  void aPausedDatabaseEndsTheWaitOnlyIfAllArePaused() {
+  void aDatabaseThatWasPausedOrSilentEndsNoWaitAndIfAllWereOnlyAnOperatorDoes() {
     known.addPaused(RECORDS.getId());
     answer(RECORDS, mark(1, 1));
     fail(LAB);
     nowNanos += 3_600 * SECOND;
-    assertThat(objection(1, 1)).contains(UNREAD);
+    assertThat(objection(1, 1)).contains(unread(LAB));
+
+    known.clearPaused().addSilent(RECORDS.getId());
+    assertThat(objection(1, 1)).contains(unread(LAB));
 
     known.addPaused(LAB.getId());
+    answer(LAB, mark(1, 1));
+    assertThat(objection(1, 1).orElseThrow().getUnmarked()).isTrue();
+
+    proof = Proof.ANY_DATABASE;
+    assertThat(objection(1, 1)).as("While a majority has a sound replica").isEmpty();
+    proof = Proof.GIVEN;
     assertThat(objection(1, 1)).isEmpty();
+  }
+
+  @Test
+  void oneThatNeverHadAMarkDoesNotStandInForThoseThatWereSilent() {
+    known.clearMarked().addMarked(RECORDS.getId()).addSilent(RECORDS.getId());
+    answer(RECORDS, mark(1, 1));
+    answer(LAB);
+
+    assertThat(objection(1, 1).orElseThrow().getUnmarked()).isTrue();
+  }
+
+  @Test
+  void anOperatorsWordNeedsNoDatabaseButWaitsForTheReadsAndYieldsToAMark() {
+    proof = Proof.GIVEN;
+    fail(RECORDS);
+    assertThat(objection(1, 1)).contains(READING);
+    fail(LAB);
+    assertThat(objection(1, 1)).isEmpty();
+
+    answer(LAB, mark(1, 2));
+    assertThat(objection(1, 1).orElseThrow().getUnreachedIn()).isEqualTo("lab");
   }
 
   @Test
@@ -106,7 +137,7 @@ class MarkReadingsTest {
     fail(RECORDS);
     assertThat(objection(1, 1)).contains(READING);
     fail(LAB);
-    assertThat(objection(1, 1)).contains(UNREAD);
+    assertThat(objection(1, 1)).contains(unread(RECORDS, LAB));
     answer(LAB);
     assertThat(objection(1, 1)).isEmpty();
 
@@ -163,7 +194,7 @@ class MarkReadingsTest {
   }
 
   private Optional<MarksReport> objection(long term, long index) {
-    return readings.objection(question(term, index), listed, nowNanos);
+    return readings.objection(question(term, index), proof, listed, nowNanos);
   }
 
   private Optional<MarksReport> objectionToVote(long term, long index) {
@@ -172,6 +203,12 @@ class MarkReadingsTest {
 
   private Question question(long term, long index) {
     return new Question(0, known.build(), lastHistory, sinceNanos, term, index);
+  }
+
+  private static MarksReport unread(Database... databases) {
+    return MarksReport.newBuilder()
+        .addAllUnread(Stream.of(databases).map(Database::getName).toList())
+        .build();
   }
 
   private static ShardMark mark(long term, long index) {

@@ -1,8 +1,10 @@
 package io.fencepost.node.engine;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.loop.Duty;
 import io.fencepost.node.loop.Stage;
+import io.fencepost.raft.Doubt;
 import io.fencepost.raft.Glance;
 import io.fencepost.raft.Position;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +30,11 @@ final class MarkWait {
     looking.wake();
   }
 
+  ByteString witnesses() {
+    LogListener listener = host.feed.listener();
+    return listener == null ? ByteString.EMPTY : listener.witnesses();
+  }
+
   void beginGlance() {
     glancedNanos = System.nanoTime();
   }
@@ -38,13 +45,12 @@ final class MarkWait {
   }
 
   private void look() {
-    if (!host.replica.status().waitsForMarks()) {
+    Doubt doubt = host.replica.doubt();
+    if (doubt == null) {
       return;
     }
     LogListener listener = host.feed.listener();
-
-    Position best = host.replica.bestLog();
-    if (listener != null && listener.databasesAllow(best.term(), best.index())) {
+    if (listener != null && listener.databasesAllow(doubt)) {
       host.now(raft -> raft.marked(listener.furthestMark()));
     } else {
       looking.wakeIn(LOOK_AGAIN_NANOS);

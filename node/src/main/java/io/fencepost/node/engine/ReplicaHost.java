@@ -3,6 +3,7 @@ package io.fencepost.node.engine;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.base.FailedReadException;
 import io.fencepost.node.base.Fatal;
@@ -413,6 +414,11 @@ final class ReplicaHost implements RaftHost {
   @Override
   public void readMarks() {
     marks.begin();
+  }
+
+  @Override
+  public ByteString witnesses() {
+    return marks.witnesses();
   }
 
   @Override

@@ -1,41 +1,26 @@
 package io.fencepost.node.shard;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fencepost.core.marks.MarkReadings.Proof;
 import io.fencepost.core.marks.MarkReadings.Question;
+import io.fencepost.core.marks.Witnesses;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.LineageImage;
 import io.fencepost.protocol.MarksReport;
+import io.fencepost.raft.Doubt;
 import io.fencepost.raft.Glance;
 import io.fencepost.raft.Position;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Holds one replica's elections against the databases' marks. Any thread may call it.
- *
- * <p>It is asked before the log is replayed, so it keeps what it needs of the shard's lineage in a
- * file: the history, and which databases have had a mark or are paused.
- */
+/** Holds one replica's elections against the databases' marks. Any thread may call it. */
 final class MarkCheck {
   private static final Logger LOG = LoggerFactory.getLogger(MarkCheck.class);
 
@@ -43,11 +28,9 @@ final class MarkCheck {
   private static final long DOUBT_ENDS_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final int shard;
-  private final Path file;
+  private final LineageFile lineage;
   private final MarkSurvey survey;
-  private final Executor disk;
-  private final Object writing = new Object();
-  private volatile LineageImage known;
+  private final boolean demandsConfirmation;
   private volatile List<Database> databases = List.of();
   private volatile long history;
 
@@ -57,15 +40,20 @@ final class MarkCheck {
   private Optional<MarksReport> objection = Optional.empty();
   private long sinceNanos;
   private long askedNanos;
+  private boolean confirmed;
   private Optional<MarksReport> refusedVote = Optional.empty();
   private long votedNanos;
 
-  MarkCheck(int shard, ShardFolder folder, MarkSurvey survey, Executor disk) {
+  MarkCheck(
+      int shard,
+      ShardFolder folder,
+      MarkSurvey survey,
+      Executor disk,
+      boolean demandsConfirmation) {
     this.shard = shard;
     this.survey = survey;
-    this.disk = disk;
-    file = folder.lineage();
-    known = read(file).orElse(LineageImage.getDefaultInstance());
+    this.demandsConfirmation = demandsConfirmation;
+    lineage = new LineageFile(folder.lineage(), disk);
   }
 
   /** For each charter. It must have the first before the replica's log is opened. */
@@ -80,21 +68,41 @@ final class MarkCheck {
     return history;
   }
 
-  /** Whether the best log among the replicas, which ends there, may be elected. It never waits. */
-  synchronized boolean allows(long logTerm, long logIndex) {
+  /** What this disk says to the other replicas' {@link #allows}. */
+  ByteString witnesses() {
+    return lineage.known().toByteString();
+  }
+
+  /** Whether the best log among the replicas may be elected. It never waits. */
+  synchronized boolean allows(Doubt doubt) {
     long nowNanos = System.nanoTime();
     if (ifRecent(objection, askedNanos).isEmpty()) {
       sinceNanos = nowNanos;
+      confirmed = false;
     }
     askedNanos = nowNanos;
-    objection = survey.objection(question(logTerm, logIndex, sinceNanos), databases);
+    Question question = question(withLatestOf(doubt.witnesses()), doubt.best(), sinceNanos);
+    objection = survey.objection(question, proofFor(doubt), databases);
     return objection.isEmpty();
+  }
+
+  /**
+   * Takes an operator's word that the disks are the latest, for the wait that is under way and no
+   * other. Returns whether there is one.
+   */
+  synchronized boolean confirmDisks() {
+    boolean waits = ifRecent(objection, askedNanos).isPresent();
+    if (waits && !confirmed) {
+      LOG.warn("An operator has confirmed that the disks of shard {} are no copies", shard);
+    }
+    confirmed = waits;
+    return waits;
   }
 
   /** For a replica that was away until then. It never waits. */
   synchronized Glance glanceAt(Position log, boolean isBest, long backSinceNanos) {
     Optional<MarksReport> found =
-        survey.objectionToVote(question(log.term(), log.index(), backSinceNanos), databases);
+        survey.objectionToVote(question(lineage.known(), log, backSinceNanos), databases);
     Optional<MarksReport> unreached = found.filter(it -> !it.getUnreachedIn().isEmpty());
     if (isBest || found.isEmpty()) {
       refusedVote = unreached;
@@ -107,16 +115,7 @@ final class MarkCheck {
   }
 
   synchronized Position furthest() {
-    return survey.furthest(question(0, 0, sinceNanos), databases);
-  }
-
-  private Question question(long logTerm, long logIndex, long fromNanos) {
-    LineageImage.Builder asked =
-        known.toBuilder().setHistory(Math.max(known.getHistory(), historyOfLog));
-    if (!known.hasChecksum()) {
-      databases.forEach(database -> asked.addMarked(database.getId()));
-    }
-    return new Question(shard, asked.build(), history, fromNanos, logTerm, logIndex);
+    return survey.furthest(question(lineage.known(), Position.NONE, sinceNanos), databases);
   }
 
   /** Present while the guard keeps asking in vain. */
@@ -124,72 +123,73 @@ final class MarkCheck {
     return ifRecent(objection, askedNanos).or(() -> ifRecent(refusedVote, votedNanos));
   }
 
+  /** For the shard's thread, which has loaded a snapshot. */
+  void restored(LineageImage outline) {
+    lineage.take(outline, /* skipped= */ true);
+  }
+
+  /** For the shard's thread. */
+  void replayed(LineageImage outline) {
+    boolean had = hasWitness();
+    lineage.take(outline, /* skipped= */ false);
+    if (had && !hasWitness()) {
+      LOG.warn(
+          "No database takes the marks of shard {}. Until one does, a reboot of most of its machines waits for `fencepost nodes confirm-disks`",
+          shard);
+    } else if (!had && hasWitness()) {
+      LOG.info("A database takes the marks of shard {} again", shard);
+    }
+  }
+
+  private boolean hasWitness() {
+    return !Witnesses.among(databases, lineage.known()).isEmpty();
+  }
+
+  private Proof proofFor(Doubt doubt) {
+    if (confirmed) {
+      return Proof.GIVEN;
+    } else if (!doubt.restsOnDisks()) {
+      return Proof.ANY_DATABASE;
+    }
+    return demandsConfirmation ? Proof.OPERATOR : Proof.WITNESS;
+  }
+
+  /** An older disk would name a database that had long been silent when the best log ended. */
+  private LineageImage withLatestOf(List<ByteString> outlines) {
+    LineageImage own = lineage.known();
+    LineageImage latest =
+        outlines.stream()
+            .map(MarkCheck::parse)
+            .filter(it -> Witnesses.BY_AGE.compare(it, own) > 0)
+            .max(Witnesses.BY_AGE)
+            .orElse(own);
+    return own.toBuilder()
+        .addAllMarked(latest.getMarkedList())
+        .clearPaused()
+        .addAllPaused(latest.getPausedList())
+        .clearSilent()
+        .addAllSilent(latest.getSilentList())
+        .build();
+  }
+
+  private static LineageImage parse(ByteString outline) {
+    try {
+      return LineageImage.parseFrom(outline);
+    } catch (InvalidProtocolBufferException unreadable) {
+      return LineageImage.getDefaultInstance();
+    }
+  }
+
+  private Question question(LineageImage known, Position log, long fromNanos) {
+    LineageImage.Builder asked =
+        known.toBuilder().setHistory(Math.max(known.getHistory(), historyOfLog));
+    if (!known.hasChecksum()) {
+      databases.forEach(database -> asked.addMarked(database.getId()));
+    }
+    return new Question(shard, asked.build(), history, fromNanos, log.term(), log.index());
+  }
+
   private static Optional<MarksReport> ifRecent(Optional<MarksReport> report, long atNanos) {
     return report.filter(it -> System.nanoTime() - atNanos < DOUBT_ENDS_NANOS);
-  }
-
-  /**
-   * For the shard's thread. A start replays an older lineage first, which takes back no history and
-   * no mark.
-   */
-  void replayed(LineageImage outline) {
-    Set<Integer> marked = new TreeSet<>(known.getMarkedList());
-    marked.addAll(outline.getMarkedList());
-    LineageImage next =
-        withChecksum(
-            outline(
-                Math.max(outline.getHistory(), known.getHistory()),
-                marked,
-                outline.getPausedList()));
-    if (!next.equals(known)) {
-      known = next;
-      disk.execute(this::write);
-    }
-  }
-
-  private void write() {
-    Path draft = file.resolveSibling(file.getFileName() + ".new");
-    synchronized (writing) {
-      try (FileChannel folder = FileChannel.open(file.resolveSibling("."), READ)) {
-        Files.write(draft, known.toByteArray(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-        Files.move(draft, file, ATOMIC_MOVE);
-        folder.force(true);
-      } catch (IOException e) {
-        LOG.warn("Could not write {}: {}. The next start writes it again.", file, e.toString());
-      }
-    }
-  }
-
-  /** Empty if the file is damaged, which is no sign that no database has had a mark. */
-  private static Optional<LineageImage> read(Path file) {
-    try {
-      LineageImage stored = LineageImage.parseFrom(Files.readAllBytes(file));
-      LineageImage content =
-          outline(stored.getHistory(), stored.getMarkedList(), stored.getPausedList());
-      if (!stored.equals(stored.hasChecksum() ? withChecksum(content) : content)) {
-        throw new IOException("It does not match its checksum");
-      }
-      return Optional.of(stored);
-    } catch (NoSuchFileException missing) {
-      return Optional.of(withChecksum(LineageImage.getDefaultInstance()));
-    } catch (IOException e) {
-      LOG.warn("Could not read {}: {}. It is made anew from the log.", file, e.toString());
-      return Optional.empty();
-    }
-  }
-
-  private static LineageImage outline(
-      long history, Iterable<Integer> marked, List<Integer> paused) {
-    return LineageImage.newBuilder()
-        .setHistory(history)
-        .addAllMarked(marked)
-        .addAllPaused(paused)
-        .build();
-  }
-
-  private static LineageImage withChecksum(LineageImage content) {
-    return content.toBuilder()
-        .setChecksum(Hashing.crc32c().hashBytes(content.toByteArray()).asInt())
-        .build();
   }
 }

@@ -26,10 +26,11 @@ final class MarkSurvey {
   }
 
   /** It never waits, and so must be asked again until it is empty. */
-  Optional<MarksReport> objection(MarkReadings.Question question, List<Database> listed) {
+  Optional<MarksReport> objection(
+      MarkReadings.Question question, MarkReadings.Proof proof, List<Database> listed) {
     listed.stream().filter(it -> begin(it, question)).forEach(this::read);
     synchronized (this) {
-      return readings.objection(question, listed, System.nanoTime());
+      return readings.objection(question, proof, listed, System.nanoTime());
     }
   }
 

@@ -14,7 +14,13 @@ import java.util.stream.Stream;
 /** Says which shards the databases' marks keep from serving, and what to do. */
 final class MarkAdvice {
   private static final String UNREAD =
-      "Shards %s wait for a database to answer. Most of their machines have restarted, and only a database can show whether their disks are old. Start any one database that is not paused, and they go on by themselves. If you cannot, see `fencepost nodes override-guard --help`. That loses nothing if the nodes have the disks that they stopped with.";
+      "Shards %s wait for a database to answer. Most of their machines have restarted, and only a database can show whether their disks are old. Start %s, and they go on by themselves. If you cannot, make sure that no node runs on a copy or a snapshot of its disk, and run `fencepost nodes confirm-disks`.";
+  private static final String UNMARKED =
+      "Shards %s wait for you to confirm their disks. Most of their machines have restarted, and had stopped while every database was down or paused, so none can show whether the disks are old. %s";
+  private static final String DEMANDED =
+      "Shards %s wait for you to confirm their disks. Most of their machines have restarted, and the setting confirm_disks_after_reboot demands that. %s";
+  private static final String HOW_TO_CONFIRM =
+      "If a node runs on a copy or a snapshot of its disk, put its latest disk back. Then run `fencepost nodes confirm-disks`.";
   private static final String UNREACHED =
       "Shards %s wait, because their disks are older than what %s has seen, as after a restore from a copy. Put a newer disk back if you can, and they go on by themselves. If you cannot, see `fencepost nodes override-guard --help`, which gives up what the disks lack.";
   private static final String LOST =
@@ -30,7 +36,10 @@ final class MarkAdvice {
         answers.stream().flatMap(node -> node.getReplicasList().stream()).toList();
     List<ReplicaReport> waiting = replicas.stream().filter(leaderless).toList();
     return Stream.of(
-            alarm(UNREAD, waiting, marks -> marks.getUnread() ? "a database" : ""),
+            alarm(UNREAD, waiting, marks -> String.join(" or ", marks.getUnreadList())),
+            alarm(UNMARKED, waiting, marks -> marks.getUnmarked() ? HOW_TO_CONFIRM : ""),
+            alarm(
+                DEMANDED, waiting, marks -> marks.getConfirmationDemanded() ? HOW_TO_CONFIRM : ""),
             alarm(UNREACHED, waiting, MarksReport::getUnreachedIn),
             alarm(LOST, replicas, MarksReport::getLossShownBy))
         .flatMap(Optional::stream)
@@ -38,19 +47,20 @@ final class MarkAdvice {
   }
 
   /**
-   * @param database gives "" for a replica that the alarm is not about
+   * @param detail gives what follows the shards in those words, or "" for a replica that the alarm
+   *     is not about
    */
   private static Optional<String> alarm(
-      String words, List<ReplicaReport> replicas, Function<MarksReport, String> database) {
+      String words, List<ReplicaReport> replicas, Function<MarksReport, String> detail) {
     Set<Integer> shards = new TreeSet<>();
-    Set<String> databases = new TreeSet<>();
+    Set<String> details = new TreeSet<>();
     for (ReplicaReport replica : replicas) {
-      String name = database.apply(replica.getMarks());
-      if (!name.isEmpty()) {
+      String said = detail.apply(replica.getMarks());
+      if (!said.isEmpty()) {
         shards.add(replica.getShard());
-        databases.add(name);
+        details.add(said);
       }
     }
-    return databases.stream().findFirst().map(first -> words.formatted(shards, first));
+    return details.stream().findFirst().map(first -> words.formatted(shards, first));
   }
 }

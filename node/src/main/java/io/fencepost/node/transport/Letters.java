@@ -191,7 +191,8 @@ final class Letters {
             .setLast(encode(answer.last()))
             .setCommitted(encode(answer.committed()))
             .setSettled(encode(answer.settled()))
-            .setIdle(answer.idle());
+            .setIdle(answer.idle())
+            .setWitnesses(answer.witnesses());
     answer.later().forEach(configuration -> out.addLater(encode(configuration)));
     if (answer.floor() != null) {
       out.setFloor(encode(answer.floor()));
@@ -217,6 +218,7 @@ final class Letters {
         in.getLaterList().stream().map(Fields::decode).toList(),
         in.hasFloor() ? decode(in.getFloor()) : null,
         in.hasLoss() ? new Loss(loss.hasRecalled() ? decode(loss.getRecalled()) : null) : null,
-        in.getIdle());
+        in.getIdle(),
+        in.getWitnesses());
   }
 }

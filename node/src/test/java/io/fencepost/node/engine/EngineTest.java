@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaReport.Role;
@@ -52,6 +53,7 @@ class EngineTest {
     for (String node : List.of("a", "b", "c")) {
       Words state = new Words();
       state.mark = new Position(99, 1);
+      state.witnesses = ByteString.copyFromUtf8(node);
       states.add(nodes.start(node, state, false));
     }
     eventually()
@@ -62,6 +64,9 @@ class EngineTest {
     assertThat(states)
         .as("Replicas below the marks")
         .allMatch(it -> it.log.report().getRole() == Role.WAITING);
+    assertThat(states.get(0).heardWitnesses)
+        .extracting(ByteString::toStringUtf8)
+        .containsExactly("a", "b", "c");
 
     states.forEach(it -> it.mark = Position.NONE);
     nodes.commit("three");

@@ -2,8 +2,10 @@ package io.fencepost.node.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.raft.Doubt;
 import io.fencepost.raft.Glance;
 import io.fencepost.raft.Position;
 import java.io.IOException;
@@ -34,6 +36,8 @@ final class Words implements LogListener {
   volatile Runnable check = () -> {};
   volatile Runnable whenAskedForRoom = () -> {};
   volatile Position mark = Position.NONE;
+  volatile ByteString witnesses = ByteString.EMPTY;
+  volatile List<ByteString> heardWitnesses = List.of();
   volatile boolean diskIsFull;
   volatile boolean readyToLead;
   volatile long ledTerm;
@@ -102,14 +106,24 @@ final class Words implements LogListener {
   }
 
   @Override
-  public boolean databasesAllow(long logTerm, long logIndex) {
+  public boolean databasesAllow(Doubt doubt) {
+    heardWitnesses = doubt.witnesses();
+    return reachesMark(doubt.best());
+  }
+
+  @Override
+  public ByteString witnesses() {
+    return witnesses;
+  }
+
+  private boolean reachesMark(Position end) {
     askedForMarks.incrementAndGet();
-    return !new Position(logTerm, logIndex).isBehind(mark);
+    return !end.isBehind(mark);
   }
 
   @Override
   public Glance glanceAt(Position end, boolean isBest, long backSinceNanos) {
-    return databasesAllow(end.term(), end.index()) ? Glance.PASSES : Glance.FAILS;
+    return reachesMark(end) ? Glance.PASSES : Glance.FAILS;
   }
 
   @Override

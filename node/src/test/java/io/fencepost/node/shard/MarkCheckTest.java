@@ -4,14 +4,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.LineageImage;
+import io.fencepost.protocol.NamedReign;
 import io.fencepost.protocol.ShardMark;
+import io.fencepost.raft.Doubt;
+import io.fencepost.raft.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,14 +24,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MarkCheckTest {
   @TempDir Path data;
+  private boolean demandsConfirmation;
 
   @Test
   void noDiskExcusesTheWaitForADatabaseByKnowingOfNoMark() throws IOException {
-    assertThat(whileAllAreDown().allows(2, 9)).as("a disk from before marks goes on").isFalse();
+    assertThat(whileAllAreDown().allows(doubt())).as("a disk from before marks goes on").isFalse();
 
     Files.createDirectories(ShardFolder.of(data, 0).root());
     whileAllAreDown().replayed(LineageImage.getDefaultInstance());
-    assertThat(whileAllAreDown().allows(2, 9)).as("one from before the first goes on").isFalse();
+    assertThat(whileAllAreDown().allows(doubt())).as("one from before the first goes on").isFalse();
   }
 
   @Test
@@ -35,10 +41,10 @@ class MarkCheckTest {
     LineageImage.Builder outline = LineageImage.newBuilder().addMarked(1).addMarked(2);
 
     whileOnly(2).replayed(outline.addPaused(2).build());
-    assertThat(whileOnly(2).allows(2, 9)).isFalse();
+    assertThat(whileOnly(2).allows(doubt())).isFalse();
 
     whileOnly(2).replayed(outline.clearPaused().build());
-    assertThat(whileOnly(2).allows(2, 9)).isTrue();
+    assertThat(whileOnly(2).allows(doubt())).isTrue();
   }
 
   @ParameterizedTest
@@ -53,8 +59,56 @@ class MarkCheckTest {
       byte[] damaged = sound.clone();
       damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
       Files.write(file, damaged);
-      assertThat(whileAllAreDown().allows(2, 9)).as("it goes on after bit %d", bit).isFalse();
+      assertThat(whileAllAreDown().allows(doubt())).as("it goes on after bit %d", bit).isFalse();
     }
+  }
+
+  @Test
+  void theSnapshotThatAStartLoadsTakesBackNoLaterSilence() throws IOException {
+    Files.createDirectories(ShardFolder.of(data, 0).root());
+    whileOnly(2).replayed(outlineAt(20).addSilent(2).build());
+
+    MarkCheck started = whileOnly(2);
+    started.restored(outlineAt(10).build());
+
+    assertThat(started.allows(doubt())).isFalse();
+  }
+
+  @Test
+  void theLatestDiskSaysWhichDatabasesWereSilent() throws IOException {
+    Files.createDirectories(ShardFolder.of(data, 0).root());
+    whileOnly(2).replayed(outlineAt(20).build());
+    assertThat(whileOnly(2).allows(doubt(outlineAt(10).addSilent(2)))).isTrue();
+    assertThat(whileOnly(2).allows(doubt(outlineAt(30).addSilent(2)))).isFalse();
+
+    whileOnly(2).restored(outlineAt(40).build());
+    assertThat(whileOnly(2).allows(doubt(outlineAt(30).addSilent(2)))).isTrue();
+  }
+
+  @Test
+  void aConfirmationEndsTheWaitThatIsUnderWayAndNoOther() {
+    demandsConfirmation = true;
+    MarkCheck check = whileOnly(2);
+    assertThat(check.confirmDisks()).as("ahead of time").isFalse();
+    assertThat(check.allows(doubt())).isFalse();
+    assertThat(check.objection().orElseThrow().getConfirmationDemanded()).isTrue();
+
+    assertThat(check.confirmDisks()).isTrue();
+    assertThat(check.allows(doubt())).isTrue();
+
+    assertThat(check.allows(doubt())).as("in the next doubt").isFalse();
+  }
+
+  private static LineageImage.Builder outlineAt(long entries) {
+    return LineageImage.newBuilder()
+        .addMarked(1)
+        .addMarked(2)
+        .addReigns(NamedReign.newBuilder().setNumber(1).setEntries(entries));
+  }
+
+  private static Doubt doubt(LineageImage.Builder... others) {
+    List<ByteString> witnesses = Stream.of(others).map(it -> it.build().toByteString()).toList();
+    return new Doubt(new Position(2, 9), witnesses, /* restsOnDisks= */ true);
   }
 
   private MarkCheck whileAllAreDown() {
@@ -69,7 +123,8 @@ class MarkCheckTest {
                     ? completedFuture(List.of(ShardMark.getDefaultInstance()))
                     : failedFuture(new IOException()),
             Runnable::run);
-    MarkCheck check = new MarkCheck(0, ShardFolder.of(data, 0), survey, Runnable::run);
+    MarkCheck check =
+        new MarkCheck(0, ShardFolder.of(data, 0), survey, Runnable::run, demandsConfirmation);
     check.adopt(
         Charter.newBuilder()
             .addDatabases(Database.newBuilder().setId(1))

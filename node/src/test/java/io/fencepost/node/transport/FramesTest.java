@@ -62,11 +62,39 @@ class FramesTest {
               new Message.Stopping(TERM),
               new Message.Question(-5, true),
               new Message.Question(5, false),
-              new Message.Answer(-5, TERM, LATE, EARLY, SETTLED, List.of(LATER), null, null, true),
               new Message.Answer(
-                  5, 1, LATE, EARLY, SETTLED, List.of(), Position.NONE, Loss.UNBOUNDED, false),
+                  -5,
+                  TERM,
+                  LATE,
+                  EARLY,
+                  SETTLED,
+                  List.of(LATER),
+                  null,
+                  null,
+                  true,
+                  ByteString.copyFromUtf8("witnesses")),
               new Message.Answer(
-                  5, 1, LATE, EARLY, SETTLED, List.of(), LATE, new Loss(Position.NONE), false))
+                  5,
+                  1,
+                  LATE,
+                  EARLY,
+                  SETTLED,
+                  List.of(),
+                  Position.NONE,
+                  Loss.UNBOUNDED,
+                  false,
+                  ByteString.copyFromUtf8("witnesses")),
+              new Message.Answer(
+                  5,
+                  1,
+                  LATE,
+                  EARLY,
+                  SETTLED,
+                  List.of(),
+                  LATE,
+                  new Loss(Position.NONE),
+                  false,
+                  ByteString.copyFromUtf8("witnesses")))
           .map(it -> new Envelope(A, B, -7, new Restarts(ImmutableSortedMap.of(B, 2L)), it))
           .toList();
 

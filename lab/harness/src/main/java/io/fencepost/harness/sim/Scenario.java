@@ -65,6 +65,7 @@ record Scenario(
         Settings.DEFAULTS.storeMemoryBytes(),
         Settings.DEFAULTS.suspendAfterMillis(),
         Settings.DEFAULTS.replaceAfterMillis(),
-        /* lockFirst= */ false);
+        /* lockFirst= */ false,
+        /* confirmDisksAfterReboot= */ false);
   }
 }
