@@ -329,14 +329,16 @@ class Load:
             states = [None]
             for update in (it for it in updates if name in it.parts | it.events):
                 got, listed = ledger[update.u], self.listed(name, update)
+                before = states
                 if name in update.parts and update.outcome != "refused":
                     is_sure = got or (update.outcome == "saved" and not any(it["cause"] in ("given_up", "passed_over") for it in listed))
                     states = [update.parts[name]] + ([] if is_sure else states)
+                findable = before if update.parts.get(name, {}) is None else states  # A deletion's events run before it.
                 for kind, is_so in (("a refused update arrived", got and update.outcome == "refused"),
                                     ("an update arrived twice or in part", got and [it[1] for it in got] != update.places(name)),
                                     ("an update is lost and not listed", update.outcome == "saved" and update.places(name) and not got and not listed),
                                     ("an update that arrived is listed as lost", got and any(not it.get("unsure") and it["cause"] != "passed_over" for it in listed)),
-                                    ("an event found a wrong row", any(it[2] not in [state["u"] if state else 0 for state in states] for it in got) and (name, key) not in self.decided)):
+                                    ("an event found a wrong row", any(it[2] not in [state["u"] if state else 0 for state in findable] for it in got) and (name, key) not in self.decided)):
                     if is_so and (kind, name, update.u) not in self.told:
                         self.told.add((kind, name, update.u))
                         self.fault(kind, f"{name} {self.story(name, update)} got {got}")
