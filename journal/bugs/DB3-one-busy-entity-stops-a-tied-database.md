@@ -10,4 +10,6 @@
 
 **Cost.** The updates that may be tied to a failing one wait for ten seconds.
 
-**Test.** `CommitOrderTest.anEntityThatAlwaysFailsIsParkedHoweverManyUpdatesItHas`, and the case DB3.
+**Since format 9** such an entity is parked only [at an operator's word](../no-overtaking.md#no-bound-at-all), and the case checks that.
+
+**Test.** `CommitOrderTest.anEntityThatAlwaysFailsHoldsWhatIsTiedUntilAnOperatorLetsTheOthersBy`, and the case DB3.

@@ -10,6 +10,8 @@
 
 **What was dropped.** Demanding one of the two options of every resync. Most resyncs meet no update that may be a repeat, and every script for those would have broken.
 
+**Cost.** After a true restore and a change of leader, a plain resync leaves the queued events undecided, even those that were queued in a pause. The cases JW5b and XB4 now give the option.
+
 **What remains.** A plain resync that meets no undecided update lists what the fence lacks as lost, even if only the fence went back. A fence that lacks nothing but unconfirmed updates [cannot be noticed](../undecided-updates.md#what-it-cannot-see).
 
 **Test.** `EarlierOffersTest`, and the cases LA4 and LA6.
