@@ -60,6 +60,9 @@ public final class TestCluster
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:-BytecodeVerificationRemote");
 
+  /** Each node leads several. The usual number would make each start half as long again. */
+  private static final int SHARDS = 6;
+
   private static final int NODE_HEAP_MEGABYTES = 512;
 
   private final Consumer<ClusterSpec.Builder> adjustment;
@@ -257,6 +260,7 @@ public final class TestCluster
     ClusterSpec.Builder spec =
         ClusterSpec.builder()
             .databases("records", "pharmacy")
+            .shards(SHARDS)
             .nodeHeapMegabytes(NODE_HEAP_MEGABYTES)
             .addNodeOptions(QUICK_START);
     adjustment.accept(spec);
