@@ -10,7 +10,8 @@
 
 The reads travel in the delivery's [pipeline](pipelines.md), behind a savepoint that is rolled back. Within a batch, a row is read once more if another statement has run since, so that a batch does what its updates would do one by one.
 
-**The cost.** In batches of 200 one-row upserts on a crowded machine, an update took MariaDB 293 to 350 µs with the guard and 161 to 175 µs without, in four alternating runs each. On PostgreSQL it took 133 to 185 µs with the guard.
+**The cost.** In batches of 200 one-row upserts on a crowded machine, an update took MariaDB 293 to 350 µs with the guard and 161 to 175 µs without, in four alternating runs each. PostgreSQL took 327 to 449 µs with it, and 157 to 194 µs without, but 505 µs in the first, cold run. So the guard about doubles the time of a small update.
+The first measurement had the guard fifty times faster, which led to [an older fault](bugs/notes-of-statements-miss-their-rows.md).
 `"unguarded": true` gives that back, and is for a `read` whose result changes by itself.
 
 **What is left.** `read` locks nothing. Under `READ COMMITTED`, a write can wait for another's open transaction, and then overwrite it. Raising the isolation, as repairs do, would change what the department's procedures see, which the manual promises not to do. Never waiting for a lock would starve a procedure that takes one on purpose. Neither was built.

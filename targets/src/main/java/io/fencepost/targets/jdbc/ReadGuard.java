@@ -111,7 +111,7 @@ final class ReadGuard {
     readBack(List.copyOf(lastWritten.values()));
   }
 
-  private Optional<Due> dueAmong(List<Write> following) throws SQLException {
+  private Optional<Due> dueAmong(List<Write> following) {
     Write next =
         following.stream()
             .filter(it -> it.getKind() != Write.Kind.TOKEN_ONLY)

@@ -32,7 +32,7 @@ final class WrittenParts {
   /** One transaction's view. */
   final class Notes {
     private final Connection connection;
-    private final Sql.Reply<Map<String, Entry>> before;
+    private final Map<String, Entry> before;
     private final Map<String, ByteString> written = new HashMap<>();
 
     /** Of the last write of each entity that has one, whether or not that passes. */
@@ -40,10 +40,11 @@ final class WrittenParts {
 
     private Notes(Connection connection, List<String> entities) throws SQLException {
       this.connection = connection;
-      before = fence.entries(connection, entities, Detail.APPLIED, /* locking= */ false);
+      // An answer that came after the tokens were advanced would give the places that rows have left.
+      before = fence.entries(connection, entities, Detail.APPLIED, /* locking= */ false).get();
     }
 
-    boolean isDeleted(String entity) throws SQLException {
+    boolean isDeleted(String entity) {
       return digestOf(entity).filter(PartDigest.DELETED::equals).isPresent();
     }
 
@@ -58,8 +59,8 @@ final class WrittenParts {
     }
 
     /** As it was noted before this transaction. */
-    Optional<ReadBack> readBackOf(String entity) throws SQLException {
-      return readBackIn(before.get(), entity);
+    Optional<ReadBack> readBackOf(String entity) {
+      return readBackIn(before, entity);
     }
 
     /** Takes the writes that have advanced their tokens, each entity's in order. */
@@ -80,7 +81,7 @@ final class WrittenParts {
           // The next update will not bring that part again.
           importedPartOf(write).ifPresent(part -> written.put(entity, part));
         }
-        long noted = dataTokenIn(before.get(), entity).orElse(write.getPrevious());
+        long noted = dataTokenIn(before, entity).orElse(write.getPrevious());
         dataTokens.put(
             entity, FenceRule.dataTokenAfter(write, dataTokens.getOrDefault(entity, noted)));
         tokens.put(entity, write.getToken());
@@ -108,9 +109,9 @@ final class WrittenParts {
       fence.update(connection, notes, Applied.COLUMN);
     }
 
-    Optional<String> digestOf(String entity) throws SQLException {
+    Optional<String> digestOf(String entity) {
       ByteString part = written.get(entity);
-      return part == null ? digestIn(before.get(), entity) : Optional.of(PartDigest.of(part));
+      return part == null ? digestIn(before, entity) : Optional.of(PartDigest.of(part));
     }
   }
 

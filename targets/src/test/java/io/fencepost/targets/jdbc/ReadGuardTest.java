@@ -37,6 +37,16 @@ class ReadGuardTest extends OnEachServer {
         "CREATE TABLE patients (id varchar(8) PRIMARY KEY, phone int, allergy text, bed int)");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", unguarded: true"})
+  void aBatchOfUpdatesTakesOneTransaction(String more) {
+    Target target = giving(FIELDS, more);
+    offer(target, put("a", 1, 0, "'phone':1"), put("b", 2, 0, "'phone':1"));
+
+    assertThat(verdicts(target, put("a", 3, 1, "'phone':2"), put("b", 4, 2, "'phone':2"))).containsOnly(APPLIED);
+    assertThat(server.query("SELECT DISTINCT %s FROM patients".formatted(server.either("xmin::text", "phone")))).hasSize(1);
+  }
+
   @Test
   void aRowTellsWhichFieldsOfItsPartTheSameReadHasWithheld() {
     Target target = giving(FIELDS, "");
