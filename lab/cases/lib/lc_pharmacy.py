@@ -33,7 +33,8 @@ def admissions(server: Server, user: str) -> dict:
                          (select json_object('phone', phone, 'allergies', json_extract(coalesce((select json_objectagg(substance, 1) from allergies where id = p), '{}'), '$'))
                           from patients where id = p) //""")
     put = "CALL put_patient(:entity, :value)"
-    return {"user": user, "statements": {"write": put, "restore": put, "read": "SELECT get_patient(:entity)",
+    trust = {} if isinstance(server, Pg) else {"trusted_code": ["put_patient"]}
+    return {"user": user, **trust, "statements": {"write": put, "restore": put, "read": "SELECT get_patient(:entity)",
                                          "keys": "SELECT id FROM patients WHERE id > :after ORDER BY id LIMIT :limit"}}
 
 

@@ -40,7 +40,8 @@ final class WrittenParts {
 
     private Notes(Connection connection, List<String> entities) throws SQLException {
       this.connection = connection;
-      // An answer that came after the tokens were advanced would give the places that rows have left.
+      // An answer that came after the tokens were advanced would give the places that rows have
+      // left.
       before = fence.entries(connection, entities, Detail.APPLIED, /* locking= */ false).get();
     }
 

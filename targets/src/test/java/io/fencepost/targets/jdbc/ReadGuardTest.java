@@ -43,8 +43,12 @@ class ReadGuardTest extends OnEachServer {
     Target target = giving(FIELDS, more);
     offer(target, put("a", 1, 0, "'phone':1"), put("b", 2, 0, "'phone':1"));
 
-    assertThat(verdicts(target, put("a", 3, 1, "'phone':2"), put("b", 4, 2, "'phone':2"))).containsOnly(APPLIED);
-    assertThat(server.query("SELECT DISTINCT %s FROM patients".formatted(server.either("xmin::text", "phone")))).hasSize(1);
+    assertThat(verdicts(target, put("a", 3, 1, "'phone':2"), put("b", 4, 2, "'phone':2")))
+        .containsOnly(APPLIED);
+    assertThat(
+            server.query(
+                "SELECT DISTINCT %s FROM patients".formatted(server.either("xmin::text", "phone"))))
+        .hasSize(1);
   }
 
   @Test
