@@ -1,11 +1,13 @@
-# K2. On the second engine, leaders can go on changing while large packets are lost (open)
+# K2. Leaders went on changing while large packets were lost
 
-**How it showed.** Once, on a busy machine, one shard changed its leader again more than five seconds after the fault began.
+**How it showed.** A shard changed its leader again more than five seconds after the fault began. The promise check's plan `slow` showed the same.
 
 **Who found it.** A run of all cases.
 
-**Cause.** It is unknown. An overload of the machine would explain it too.
+**Cause.** The slow node's followers lack its last entries, so the election goes to whichever has more, and not to the next in the charter. That next one counted as the first while the node was slow, and asked for the shard some seconds later. The logs of `slow` showed this for two shards. A third moved because a node was still taking its shards back after the plan's previous fault, which was the plan's own flaw. The first guess, an overloaded machine, was wrong.
 
-**What was tried.** One run on four cores could not tell, since they did not keep up with the case's load before the fault. Nothing was changed.
+**Fix.** Only the charter's first replica asks for a shard (`Lineup`). The plan waits after each fault until every shard is back.
 
-**Test.** The case K2, which is expected to fail.
+**Cost.** A slow node's shards may spread unevenly over its peers until it is well, as a dead node's may.
+
+**Test.** `LineupTest.nobodyAsksForTheShardOfASlowNode`, the plan `slow`, and the case K2.

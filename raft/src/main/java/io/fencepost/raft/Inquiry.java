@@ -12,6 +12,9 @@ import java.util.TreeSet;
 
 /** Asks the guard's question, again and again, and keeps each node's latest answer of a round. */
 final class Inquiry {
+  /** After a power loss all replicas of all nodes wait at once, and in processes that are cold. */
+  private static final int REPEATS_FOR_THE_ANSWERED = 10;
+
   private final Store store;
   private final Timer timer = new Timer();
   private final Map<NodeId, Answer> answers = new TreeMap<>();
@@ -24,6 +27,7 @@ final class Inquiry {
   private boolean open;
   private boolean hasNews;
   private long round;
+  private long repeats;
 
   Inquiry(Store store) {
     this.store = store;
@@ -91,13 +95,16 @@ final class Inquiry {
     hasNews = true;
   }
 
-  /** Asks again those who have answered too, since what made the asker wait may be over. */
+  /**
+   * Now and then it asks those who have answered too, since what made the asker wait may be over.
+   */
   void tick(long everyNanos, long nowNanos) {
     boolean due = timer.fires(true, everyNanos, nowNanos);
     if (due && !open) {
       beginRound();
     } else if (due) {
-      asked.clear();
+      boolean asksAll = ++repeats % REPEATS_FOR_THE_ANSWERED == 0;
+      asked.removeIf(node -> asksAll || !answers.containsKey(node));
       hasNews = true;
     }
   }

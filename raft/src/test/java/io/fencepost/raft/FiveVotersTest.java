@@ -43,6 +43,21 @@ class FiveVotersTest extends Scene {
   }
 
   @Test
+  void aReplicaThatWaitsSeldomAsksThoseWhoHaveAnswered() {
+    stage.isolate(e);
+    b.restart();
+    c.restart();
+    stage.pass(500);
+    stage.sent.clear();
+
+    stage.pass(1_000);
+
+    assertThat(stage.sent)
+        .filteredOn(from(b).and(to(d)).and(of(Message.Question.class)))
+        .hasSizeBetween(1, 3);
+  }
+
+  @Test
   void afterAPowerCutFourGoOnWithoutTheFifthThoughOneHasAnOldDisk() {
     begin(5, SuspensionTest.IMPATIENT);
     List<LogRecord> old = b.copyOfDisk();
