@@ -127,6 +127,14 @@ that it is arithmetic or somebody else's.
 | [Nothing overtakes a valid update](no-overtaking.md) | A lock holds back all that may be tied to it, and only the target can tell what is |
 | [The commit clock](commit-clock.md) | Monotonic clocks that follow the fastest, and a wait for the rest of their uncertainty |
 | [Keep the order unless it is shown not to matter](order-unless-shown.md) | A database is ordered unless that is shown not to matter |
+| [Times in which no database is marked](unmarked-times.md) | Idle shards mark too. Disks that stopped in an unmarked time wait for an operator's word, and an ordinary power cut does not |
+| [Overload that lasted](collapse.md) | Three loops kept an overloaded cluster down, and what removing each gains |
+| [Damage in one replica](damage-in-one-replica.md) | It costs that replica, and not its node |
+| [Carrying entries forward](carrying-entries-forward.md) | A shard without a leader no longer holds the log back |
+| [Code that cuts values](code-that-cuts-values.md) | MariaDB's stored code runs only if it is strict and readable, or declared trusted |
+| [Hidden time-outs](hidden-time-outs.md) | No answer is believed that took as long as a wait for a lock |
+| [Refusing at the commit](refusing-at-the-commit.md) | A value is checked against columns that were read a second ago |
+| [Guarding own statements](guarding-own-statements.md) | `read` runs before and after each write |
 | [The bugs, one by one](bugs/README.md) | A file for each bug that the reviews and the independent checks found |
 
 The experiments behind the first decisions are kept in the history, with their raw output:

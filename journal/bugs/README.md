@@ -188,7 +188,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N680. The pause of a hung, importing database blamed healthy nodes](N680-pause-of-a-hung-importing-database.md)
 - [N681. Nodes made a table in a paused database that was importing](N681-paused-database-gets-tables.md)
 - [N690. Databases that failed while they caught up starved a healthy one](N690-down-databases-starve-a-catch-up.md)
-- [N691. Two entities that are parked one after the other can stop the others (open)](N691-parked-entities-stop-the-others.md)
+- [N691. Two entities that are parked one after the other can stop the others](N691-parked-entities-stop-the-others.md)
 - [N700. Mapping another table raised a false alarm](N700-new-table-raises-the-alarm.md)
 - [N701. MariaDB cut a number off at its exponent](N701-exponent-is-cut-off.md)
 - [N702. A parameter of the URL could lead to another database's table](N702-parameter-leads-to-anothers-table.md)
@@ -217,7 +217,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N781. An import kept its place over a restore](N781-import-keeps-its-place-over-a-restore.md)
 - [N782. An update that was given up hid a lost row](N782-given-up-hides-a-lost-row.md)
 - [N783. A deletion that was given up under cffc0f2 makes the next update park](N783-deletion-given-up-before-the-upgrade.md)
-- [N784. A backup from before a second `add` cannot be resynced (open)](N784-restore-from-before-a-second-add.md)
+- [N784. A backup from before a second `add` cannot be resynced](N784-restore-from-before-a-second-add.md)
 - [N785. A decision to keep the row never arrived](N785-keeping-the-row-never-arrives.md)
 - [N787. `verify` could not read a MariaDB that chains its transactions](N787-server-chains-its-transactions.md)
 - [N788. After an upgrade, imported rows with a `jsonb[]` took no update](N788-upgrade-parks-an-imported-array.md)
@@ -244,7 +244,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N883. An update that was given up can hide a row that has gone back](N883-given-up-hides-an-old-row.md)
 - [N884. After an upgrade, what cffc0f2 had written to MariaDB was parked or respelled](N884-upgrade-parks-what-was-written-to-mariadb.md)
 - [N885. An import passed over rows when its keys got another order](N885-import-goes-on-in-another-order.md)
-- [N886. Resync runs `delete` for an entity that the backup has deleted already (open)](N886-resync-deletes-what-the-backup-lacks.md)
+- [N886. Resync runs `delete` for an entity that the backup has deleted already](N886-resync-deletes-what-the-backup-lacks.md)
 - [N887. `database check` missed a sequence behind a function or a domain](N887-check-misses-a-sequence-behind-a-function.md)
 - [N888. An import passes over a row whose key is `NULL`](N888-import-passes-a-null-key.md)
 - [N889. Without a network card, a refused start said more than one line](N889-warning-without-a-network-card.md)
@@ -272,7 +272,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N960. A database that was not seen to be empty passed for empty](N960-hidden-rows-pass-for-absent.md)
 - [N961. `reconcile --all` called all settled, and left rows to be parked](N961-reconcile-skips-rows-whose-updates-lag.md)
 - [N962. A renamed table got deleted rows back, and an empty one parked updates](N962-renamed-table-gets-deleted-rows-back.md)
-- [N963. A password that stays wrong still gets the account blocked (open)](N963-wrong-password-blocks-the-account.md)
+- [N963. A password that was wrong for 30 s got the account blocked](N963-wrong-password-blocks-the-account.md)
 - [N964. A decision was booked as a charge](N964-decision-is-booked-as-a-charge.md)
 - [N965. A resync overwrites what a department has put into its rows](N965-resync-overwrites-a-backfill.md)
 - [N970. An entity's version goes back while a new cluster takes over its databases](N970-version-goes-back-during-a-take-over.md)
@@ -572,7 +572,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [VB2. Keeping rows erases a field that statements never wrote](VB2-keeping-rows-erases-a-field-that-statements-never-wrote.md)
 - [VB3. Keeping a row erases a nested field that `read` never gives](VB3-keeping-a-row-erases-a-nested-field-that-read-never-gives.md)
 - [WA1. A policy dropped a query, or an event on the mapped table](WA1-policy-drops-a-select-or-an-event-on-the-mapped-table.md)
-- [WA2, XC1. MariaDB cuts a value, and leaves no warning (open)](WA2-lax-procedure-cuts-a-value.md)
+- [WA2, XC1. MariaDB cuts a value, and leaves no warning](WA2-lax-procedure-cuts-a-value.md)
 - [WA3. PostgreSQL took numbers for text or floats](WA3-postgres-takes-numbers-for-text-or-floats.md)
 - [WA4. The order was dropped where a read was missed](WA4-order-is-dropped-where-a-read-is-missed.md)
 - [WA5. A versioned table missed a batch's versions](WA5-versioned-table-misses-a-batchs-versions.md)
@@ -632,11 +632,11 @@ The nodes spent 284 to 286 µs of processor time on an operation at `ceda6a0`, a
 The fixes of the W, S, H and T bugs are in both commits. [The table of costs](../../docs/costs.md#measured) has later figures.
 - [YB4. MariaDB emptied the parameters in a list of values](YB4-list-of-values-empties-its-parameters.md)
 - [YB5. A number was text beside an absent field](YB5-number-is-text-beside-an-absent-field.md)
-- [YB6, YB12. A procedure skipped a locked row (partly open)](YB6-procedure-skips-a-locked-row.md)
+- [YB6, YB12. A procedure skipped a locked row](YB6-procedure-skips-a-locked-row.md)
 - [AB4. A full partition of history parked every update](AB4-full-history-partition-parks-every-update.md)
 - [AB6. A fraction between whole numbers was rejected](AB6-fraction-between-whole-numbers-is-rejected.md)
-- [AB9. A reworded time-out parks a valid update (open)](AB9-reworded-lock-time-out-parks-for-good.md)
-- [YB13. A test of a date parks a valid update (open)](YB13-test-of-a-date-parks-a-valid-update.md)
+- [AB9. A reworded time-out parks a valid update](AB9-reworded-lock-time-out-parks-for-good.md)
+- [YB13. A test of a date parks a valid update](YB13-test-of-a-date-parks-a-valid-update.md)
 - [YB8. A fraction beside a whole number was rejected](YB8-fraction-beside-a-whole-number-is-rejected.md)
 - [YB10. A position was taken for a name](YB10-position-is-taken-for-a-name.md)
 - [YB11. MariaDB alters a boolean and a fraction of a second](YB11-mariadb-alters-a-boolean-and-a-fraction.md)
@@ -656,7 +656,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [ZB6. A procedure's rollback broke the sifting](ZB6-procedures-rollback-breaks-the-sifting.md)
 - [YC1. After an override, a given-up order was called applied](YC1-override-calls-a-given-up-order-applied.md)
 - [ZA1, ZA2. A plain import put keys in doubt](ZA1-plain-import-doubts-keys.md)
-- [ZA3. A key runs again after a resync and a take-over (open)](ZA3-key-runs-again-after-a-resync-and-a-take-over.md)
+- [ZA3. A key ran again after a resync and a take-over](ZA3-key-runs-again-after-a-resync-and-a-take-over.md)
 - [AC1. An undecided part could not be given up](AC1-undecided-part-cannot-be-given-up.md)
 - [AC3. Verify and resync passed a restored row whose entity had a part queued](AC3-resync-passes-a-restored-table-whose-part-is-queued.md)
 - [AC5. An override took back a part that its log had](AC5-override-takes-back-a-part-that-its-log-has.md)
@@ -675,11 +675,30 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [A union with a list of values was refused on MariaDB](union-of-values-has-two-columns-of-one-name.md)
 - [AA5. Deletions filled the budget of keys](AA5-deletions-fill-the-budget-of-keys.md)
 - [AB10. A key that was passed by name dropped the order](AB10-key-that-is-passed-by-name-drops-the-order.md)
-- [AB11. One statement cuts two keys to one row (open)](AB11-one-statement-cuts-two-keys-to-one-row.md)
+- [AB11. One statement cuts two keys to one row](AB11-one-statement-cuts-two-keys-to-one-row.md)
 - [AE1. A whole second got six zeros on MariaDB](AE1-whole-second-gets-six-zeros.md)
 - [AE2. Plain schemas were ordered](AE2-plain-audit-trigger-orders-its-database.md)
-- [AE3. Others' waits for locks park a slow procedure (open)](AE3-others-lock-waits-stop-a-slow-procedure.md)
+- [AE3. Others' waits for locks park a slow procedure](AE3-others-lock-waits-stop-a-slow-procedure.md)
 - [AF1. A repair wrote a part without its key](AF1-key-runs-again-after-a-reconciled-conflict.md)
 - [AF2. A mapped table's trigger lost versions of a shared row](AF2-mapped-tables-trigger-loses-a-shared-history.md)
 - [AF3. A trigger's MERGE lost versions of a shared row](AF3-merge-in-a-trigger-loses-a-shared-history.md)
 - [AF4. Time arithmetic lost its fraction again](AF4-fraction-is-lost-behind-date-add.md)
+- [LA2. A restored cluster called an order applied that its database had lost](LA2-restored-cluster-calls-a-lost-order-applied.md)
+- [LA3. After an override, a write id ran again if the wall clocks had gone back](LA3-write-id-runs-again-after-a-clock-is-set-back.md)
+- [LA4. A plain resync booked an undecided charge again](LA4-plain-resync-books-an-undecided-charge-again.md)
+- [LB1. A backup took every leader down](LB1-backup-takes-every-leader-down.md)
+- [LB2. `--follow` kept a rotten file](LB2-follow-keeps-a-rotten-file.md)
+- [LB3. `--follow` went on without its lock](LB3-follow-goes-on-without-its-lock.md)
+- [LB4. A slow folder failed every later backup](LB4-slow-folder-fails-every-later-backup.md)
+- [LB5. Each backup left one more file open](LB5-each-backup-leaves-a-file-open.md)
+- [LB6. A bad sector kept a node out for good](LB6-bad-sector-keeps-a-node-out-for-good.md)
+- [LB7. A wide mapped table could not be verified](LB7-wide-table-cannot-be-verified.md)
+- [LB8. A restore took an unsplit parent for its child](LB8-restore-takes-an-unsplit-parent-for-its-child.md)
+- [LC1. A mistyped weight cost a valid order](LC1-mistyped-weight-costs-an-order.md)
+- [LC2. After a restore, a recently updated patient could not be read](LC2-restore-cannot-adopt-a-row-whose-read-lacks-a-field.md)
+- [LC3. A change of telephone number erased an allergy](LC3-telephone-number-erases-an-allergy.md)
+- [LC4. An update that arrived was called lost](LC4-update-that-arrived-is-called-lost.md)
+- [LC5. One update could not delete a row and its children](LC5-one-update-cannot-delete-a-row-and-its-children.md)
+- [TA1. Old disks lost what no database had marked](TA1-old-disks-lose-what-no-database-has-marked.md)
+- [A department's statements took one commit for each update](notes-of-statements-miss-their-rows.md)
+- [A resync took a slow backlog for a refusal](resync-takes-a-backlog-for-a-refusal.md)
