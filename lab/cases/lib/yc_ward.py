@@ -85,7 +85,7 @@ class Reader:
 class Ward(Hospital):
     def __init__(self, pg: Pg, maria: Maria, earlier: str = "", **more: object) -> None:
         super().__init__(**more)
-        self.pg, self.maria, self.earlier = pg, maria, earlier
+        self.pg, self.maria, self.earlier, self.upgraded_at = pg, maria, earlier, 0.0
         self.old = {"node-1", "node-2", "node-3"} if earlier else set()
         for name in DATABASES:
             self.server(name).must(f"create database {name}")
@@ -146,7 +146,9 @@ class Ward(Hospital):
             self.configure(number), self.stop(name), self.start(name), self.settle(node=name)
 
     def upgrade(self) -> None:
-        self.stop(*self.nodes), self.old.clear(), self.start(*self.nodes), self.settle()
+        self.stop(*self.nodes), self.old.clear()
+        self.upgraded_at = round(time.time() - BEGAN, 1)
+        self.start(*self.nodes), self.settle()
 
     def await_words(self, words: str, node: str | None = None, seconds: int = 60) -> None:
         def found() -> list[str]:
@@ -333,7 +335,8 @@ class Load:
                 if name in update.parts and update.outcome != "refused":
                     is_sure = got or (update.outcome == "saved" and not any(it["cause"] in ("given_up", "passed_over") for it in listed))
                     states = [update.parts[name]] + ([] if is_sure else states)
-                findable = before if update.parts.get(name, {}) is None else states  # A deletion's events run before it.
+                # A deletion's events run before it. Earlier versions ran them after it.
+                findable = states if update.parts.get(name, {}) is not None else before + states * (update.at <= self.ward.upgraded_at)
                 for kind, is_so in (("a refused update arrived", got and update.outcome == "refused"),
                                     ("an update arrived twice or in part", got and [it[1] for it in got] != update.places(name)),
                                     ("an update is lost and not listed", update.outcome == "saved" and update.places(name) and not got and not listed),
