@@ -8,6 +8,6 @@
 
 **Fix.** The resync remembers which updates it has retried. After the ten seconds it asks the database for just those, and goes on waiting while one arrives each minute. It exits 4 only if an update is refused again, or those stop arriving.
 
-**What remains.** Why those four databases drained so slowly was not examined.
+**What remains.** Why those four databases drained so slowly was not examined. The plan has not confirmed the fix: two runs on four busy cores ended in its set-up, before any fault.
 
 **Test.** `RetriedUpdatesTest`.
