@@ -750,6 +750,7 @@ final class Delivery {
       return;
     } else if (piece.size() > 1) {
       pieces.removeFirst();
+      sieve.allowAgain(piece);
       shared.batchSizer().shrink(piece.size(), watch.longestNanos());
       int size = IntMath.divide(piece.size(), PARTS_OF_DOUBTED, RoundingMode.UP);
       Lists.reverse(Lists.partition(piece, size)).forEach(pieces::addFirst);

@@ -70,6 +70,11 @@ final class Sieve {
     sifted.clear();
   }
 
+  /** If they were sifted, that has given no verdicts. */
+  void allowAgain(List<Integer> places) {
+    places.forEach(sifted::clear);
+  }
+
   void noteRefused() {
     refused++;
   }
