@@ -13,8 +13,8 @@ import io.fencepost.targets.Target;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,20 +56,20 @@ class HiddenTimeOutTest extends OnEachServer {
       addTrigger("inbox", "CALL charge(NEW.id)");
     }
     Target target = connect(byTrigger ? MAPPED : CALL);
-    Write[] writes =
-        IntStream.rangeClosed(1, ACCOUNTS)
-            .mapToObj(id -> write("" + id, 1, 0, "1"))
-            .toArray(Write[]::new);
+    List<Write> pending = new ArrayList<>();
+    IntStream.rangeClosed(1, ACCOUNTS).forEach(id -> pending.add(write("" + id, 1, 0, "1")));
+    Write locked = pending.get(20);
     try (Connection clerk = server.process().connectAsAdmin()) {
       clerk.setAutoCommit(false);
       Sql.run(clerk, "SELECT 1 FROM accounts WHERE id = 21 FOR UPDATE");
 
-      offerUntil(target, writes, ACCOUNTS - 1);
-      assertThat(verdicts(target, writes[20]).get(0)).isNotIn(APPLIED, STALE, REJECTED);
+      offerUntilLeft(1, target, pending);
+      assertThat(pending).containsExactly(locked);
+      assertThat(verdicts(target, locked).get(0)).isNotIn(APPLIED, STALE, REJECTED);
       clerk.rollback();
     }
 
-    offerUntil(target, writes, ACCOUNTS);
+    offerUntilLeft(0, target, pending);
     assertThat(server.query("SELECT cents FROM accounts")).hasSize(ACCOUNTS).containsOnly("1");
   }
 
@@ -79,19 +79,29 @@ class HiddenTimeOutTest extends OnEachServer {
     server.execute("UPDATE accounts SET cents = 8 WHERE id = 2");
     Target target = connect(CALL);
 
-    offerUntil(target, new Write[] {write("1", 1, 0)}, 1);
+    offerUntilLeft(0, target, new ArrayList<>(List.of(write("1", 1, 0))));
     assertThat(verdicts(target, write("2", 1, 0))).containsExactly(REJECTED);
     assertThat(server.query("SELECT cents FROM accounts WHERE id = 1")).containsExactly("1");
   }
 
-  private static void offerUntil(Target target, Write[] writes, int arrived) {
+  /** As a courier does, it takes out what has arrived, and puts what has failed behind the rest. */
+  private static void offerUntilLeft(int left, Target target, List<Write> pending) {
     await()
         .atMost(Duration.ofSeconds(60))
         .until(
             () -> {
+              Write[] writes = pending.toArray(Write[]::new);
               List<Verdict> given = verdicts(target, writes);
               assertThat(given).doesNotContain(REJECTED);
-              return given.stream().filter(Set.of(APPLIED, STALE)::contains).count() >= arrived;
+              for (int i = 0; i < writes.length; i++) {
+                if (given.get(i) != Verdict.VERDICT_UNSPECIFIED) {
+                  pending.remove(writes[i]);
+                }
+                if (given.get(i) == Verdict.FAILED) {
+                  pending.add(writes[i]);
+                }
+              }
+              return pending.size() <= left;
             });
   }
 
