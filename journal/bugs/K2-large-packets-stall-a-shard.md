@@ -10,4 +10,4 @@
 
 **Cost.** A slow node's shards may spread unevenly over its peers until it is well, as a dead node's may.
 
-**Test.** `LineupTest.nobodyAsksForTheShardOfASlowNode`, the plan `slow`, and the case K2.
+**Test.** `LineupTest.nobodyAsksForTheShardOfASlowNode`, and the plan `slow`. The case K2 has not confirmed the fix, since four cores do not keep up with its load.
