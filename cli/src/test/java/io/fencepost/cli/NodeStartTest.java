@@ -23,7 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 class NodeStartTest {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+  /** It has as many shards as {@code init} makes by itself, since the tests repeat that. */
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster(spec -> spec.shards(0));
 
   private final LocalCluster nodes = CLUSTER.processes();
 
