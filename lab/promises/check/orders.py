@@ -279,14 +279,14 @@ class Rules:
         decided = any(each["database"] == name and e in each["entities"] for each in self.notes["decided"])
         due, due_parts, spare, finds, present = [], [], set(), {}, None
         for token, order in self.chains[e]:
-            fate = self.fate(name, token, order)
+            fate, before = self.fate(name, token, order), present
             if name in order["parts"] and fate != "given_up":
                 present = order["id"] if order["parts"][name] else None
                 if present:
                     spare.add(present) if fate else due_parts.append(present)  # a resync brings a lost state back
             if not fate:
                 due += [(token, place, *event(order["id"], place)) for place in range(order["events"].get(name, 0))]
-                finds[token] = present
+                finds[token] = present if name == TRAY else present or before  # in a table, a deletion's events run before it
         got, repaired = [row[:-1] for row in rows], ["P109"] * bool(decided or self.losses[name, e])
         self.court.count(["P106", "P107", *repaired], len(due))
         self.court.count(["P108"], len(parts))
