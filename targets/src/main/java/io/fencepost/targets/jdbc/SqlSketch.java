@@ -30,7 +30,8 @@ final class SqlSketch {
   private static final Pattern WRITE =
       Pattern.compile(
           START
-              + "(?<verb>INSERT|REPLACE|MERGE|DELETE|(?<!KEY\\s|FOR\\s|(?:DO|THEN)\\s(?=UPDATE\\sSET))UPDATE)\\s++"
+              + "(?<verb>INSERT|REPLACE|MERGE|DELETE|(?<!(?<![\\p{L}\\p{N}_$])(?:KEY|FOR)\\s)"
+              + "(?<!(?:DO|THEN)\\s(?=UPDATE\\sSET[\\s(]))UPDATE)\\s++"
               + "(?:(?:INTO|FROM|ONLY|IGNORE|LOW_PRIORITY)\\s++)*+"
               + NAME);
 
