@@ -40,6 +40,11 @@ final class ComparisonCalls implements AutoCloseable {
     return status;
   }
 
+  /** They too go on if the nodes that the operator named have died. */
+  ParkingCalls parking(String database) throws InterruptedException {
+    return new ParkingCalls(source, database);
+  }
+
   /** As far as the last status knows. A shard's first hash never changes. */
   ClusterStatus.Shard shardOf(long keyHash) {
     return status.shards().stream()

@@ -27,8 +27,12 @@ final class ParkingCalls implements AutoCloseable {
   private ClusterStatus status;
 
   ParkingCalls(Endpoints endpoints, String database) throws InterruptedException {
+    this(new StatusSource(endpoints), database);
+  }
+
+  ParkingCalls(StatusSource source, String database) throws InterruptedException {
+    this.source = source;
     this.database = database;
-    source = new StatusSource(endpoints);
     status = source.fetch();
     QueueControls.indexOf(
         database, status.databases().stream().map(ClusterStatus.Database::name).toList());

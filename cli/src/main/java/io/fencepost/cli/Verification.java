@@ -164,7 +164,7 @@ final class Verification {
 
   private void retryParked(ComparisonCalls calls) throws InterruptedException {
     if (calls.queue(name).parked() > 0) {
-      try (ParkingCalls parking = new ParkingCalls(endpoints, name)) {
+      try (ParkingCalls parking = calls.parking(name)) {
         parking.list(/* givenUp= */ false, page -> page.getParkedList().forEach(retried::add));
       }
     }
