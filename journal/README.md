@@ -135,6 +135,7 @@ that it is arithmetic or somebody else's.
 | [Hidden time-outs](hidden-time-outs.md) | No answer is believed that took as long as a wait for a lock |
 | [Refusing at the commit](refusing-at-the-commit.md) | A value is checked against columns that were read a second ago |
 | [Guarding own statements](guarding-own-statements.md) | `read` runs before and after each write |
+| [Checks that changed with the one engine](checks-with-one-engine.md) | An independent review of each, and the five that it found weaker |
 | [The bugs, one by one](bugs/README.md) | A file for each bug that the reviews and the independent checks found |
 
 The experiments behind the first decisions are kept in the history, with their raw output:

@@ -54,18 +54,18 @@ class Leaders(Drill):
     def blamed(self, witness: Node, saying: str) -> bool:
         return any(saying in line for field in ("alarms", "warnings") for line in self.view(witness).get(field, []))
 
-    def stay_calm(self, witness: Node) -> None:
+    def stay_calm(self, witness: Node, returning: set[str] | None = None) -> None:
+        """A node that was unwell before takes its shards back a few at a time. `returning` names those that may still be at it."""
         before = self.reigns(witness)
+        leaders = {shard: leader for shard, leader, _ in before}
+        due = {(each["id"], home) for each in need("a status", lambda: self.view(witness).get("shards")) if (home := each["replicas"][0]) in (returning or ()) and leaders.get(each["id"]) != home}
         time.sleep(CALM)
-        self.verdict(not (new := self.reigns(witness) - before), "leaders changed although nothing else did", "P119", detail=[sorted(new, key=str), self.trouble()])
+        new = {reign for reign in self.reigns(witness) - before if reign[:2] not in due}
+        self.verdict(not new, "leaders changed although nothing else did", "P119", detail=[sorted(new, key=str), self.trouble()])
 
     def all_lead(self, *promises: str) -> None:
         spread = lambda: {shard["leader"] for shard in self.shards().values()} == set(self.rig.nodes)
         self.verdict(wait_for(spread, RECOVER), "a node that is well again leads nothing", *promises, detail=self.trouble())
-
-    def all_are_back(self) -> None:
-        """A node takes its shards back a few at a time, which must not fall into the next fault's calm."""
-        need("the leaders are back where they belong", lambda: (shards := self.shards()) and all(each["leader"] == each["replicas"][0] for each in shards.values()))
 
     def useless(self, victim: Node, name: str, handicap: Callable[[Node], ContextManager]) -> None:
         others = [node for node in self.everyone() if node is not victim]
@@ -75,7 +75,7 @@ class Leaders(Drill):
             self.rig.say(f"it leads {'nothing' if moved else 'still'} after {clock() - start:.1f} s")
             self.verdict(moved, f"a useless node kept its shards: {name}", "P118", detail=self.trouble())
             self.verdict(wait_for(lambda: self.blamed(others[0], victim.name), SEEN), f"status did not name a useless node: {name}", "P118", detail=self.view(others[0]).get("warnings"))
-            self.stay_calm(others[0])
+            self.stay_calm(others[0], {node.name for node in others})
         with self.fault(name, [victim], "P14", "P118"):
             self.aim(victim, others, self.race_keys(victim), SEEN)
             with handicap(victim), self.expect("serve", "P118", "P35", nodes=names(others), limit=MOVE + 1) as start:  # a range is probed once a second
@@ -103,10 +103,9 @@ class Leaders(Drill):
         """One leader's syncs are slow, another is starved of processor time, and a third loses its large packets. Then all syncs are slow, and a leader dies."""
         handicaps = {"slow syncs": slow_syncs, "a starved processor": starved, "large packets are lost": self.large_packets}
         self.all_lead("P119")
-        self.all_are_back()
         for victim, name in zip(self.everyone(), self.random.sample(sorted(handicaps), 3)):
             self.useless(victim, name, handicaps[name])
-            self.all_are_back()
+        need("the leaders are back where they belong", lambda: (shards := self.shards()) and all(each["leader"] == each["replicas"][0] for each in shards.values()))
         self.all_are_slow()
 
     def cut_from_clients(self, victim: Node) -> None:

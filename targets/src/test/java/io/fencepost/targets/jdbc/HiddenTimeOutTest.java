@@ -75,11 +75,14 @@ class HiddenTimeOutTest extends OnEachServer {
 
   @Test
   void aSlowUpdateIsAppliedOnceAndASlowRefusalCounts() {
-    createCharge(false, server.either("PERFORM pg_sleep(1.3);", "SET @slept = SLEEP(0.9);"));
+    createCharge(false, server.either("PERFORM pg_sleep(1.3);", "SET @slept = SLEEP(1.2);"));
     server.execute("UPDATE accounts SET cents = 8 WHERE id = 2");
     Target target = connect(CALL);
 
-    offerUntilLeft(0, target, new ArrayList<>(List.of(write("1", 1, 0))));
+    // The first offer may run out of time for its probe.
+    if (!verdicts(target, write("1", 1, 0)).equals(List.of(Verdict.APPLIED))) {
+      assertThat(verdicts(target, write("1", 1, 0))).containsExactly(Verdict.APPLIED);
+    }
     assertThat(verdicts(target, write("2", 1, 0))).containsExactly(REJECTED);
     assertThat(server.query("SELECT cents FROM accounts WHERE id = 1")).containsExactly("1");
   }

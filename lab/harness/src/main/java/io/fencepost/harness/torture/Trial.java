@@ -52,9 +52,11 @@ final class Trial {
     try (Supervisor supervisor = new Supervisor(machines(), findings);
         OnCall ignored =
             new OnCall(
-                cluster.operator(),
-                this::explainWait,
-                why -> findings.note("the override failed: " + why));
+                    cluster.operator(),
+                    this::explainWait,
+                    why -> findings.note("the override failed: " + why))
+                .alsoConfirmingDisks(
+                    cluster.operator(), at -> findings.note("the disks are confirmed at " + at));
         Tally tally = new Tally(cluster);
         BackupCheck backups = withBackups ? new BackupCheck(cluster) : null;
         StatusWatch status = new StatusWatch(cluster::endpoints);
