@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 
@@ -119,11 +120,18 @@ final class StuckUpdates {
   }
 
   private boolean tryWrite(String entity, String value, Map<String, Long> versions) {
+    OptionalLong saved = trySave(cluster, entity, database, value);
+    saved.ifPresent(version -> versions.put(entity, version));
+    return saved.isPresent();
+  }
+
+  /** The version, unless the update failed. */
+  static OptionalLong trySave(LocalCluster cluster, String entity, String database, String value) {
     try (Fencepost fencepost = Fencepost.connect(cluster.endpoints())) {
-      versions.put(entity, fencepost.update(entity, old -> Change.put(database, value)).version());
-      return true;
+      return OptionalLong.of(
+          fencepost.update(entity, old -> Change.put(database, value)).version());
     } catch (FencepostException failed) {
-      return false;
+      return OptionalLong.empty();
     }
   }
 

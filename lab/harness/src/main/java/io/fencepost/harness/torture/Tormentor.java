@@ -28,10 +28,6 @@ final class Tormentor {
   private static final double TRANSFER_SECONDS = 15;
   private static final double POLL_SECONDS = 0.3;
 
-  private interface Blow {
-    Undo strike() throws IOException;
-  }
-
   private final RiggedCluster rigged;
   private final Cast cast;
   private final Tally tally;
@@ -39,6 +35,7 @@ final class Tormentor {
   private final Findings findings;
   private final Overrider overrider;
   private final Suspect suspect;
+  private final Ambushes ambushes;
 
   Tormentor(
       RiggedCluster rigged,
@@ -54,10 +51,16 @@ final class Tormentor {
     this.timeline = timeline;
     this.findings = findings;
     this.overrider = new Overrider(rigged, findings);
+    this.ambushes = new Ambushes(rigged.cluster(), findings);
   }
 
   void schedule(Step step) {
     timeline.run(step.mischief().label(), () -> play(step));
+  }
+
+  /** To be called when every step is over. */
+  void makeUpForMisses() throws IOException {
+    ambushes.repeatIfAllMissed();
   }
 
   /** Returns whether the step's time came. */
@@ -88,9 +91,10 @@ final class Tormentor {
       case POWER_LOSS, POWER_LOSS_AT_DATABASE -> losePower(List.of(name), random);
       case POWER_LOSS_EVERYWHERE -> losePower(random.nextBoolean() ? cast.nodes() : all(), random);
       case PAUSE, PAUSE_DATABASE -> rigged.machine(name).pause();
-      case KILL_IN_TRANSACTION -> inTransaction(name, () -> rigged.machine(name).kill());
-      case PAUSE_IN_TRANSACTION -> inTransaction(name, () -> rigged.machine(name).pause());
-      case POWER_LOSS_IN_TRANSACTION -> inTransaction(name, () -> losePower(List.of(name), random));
+      case KILL_IN_TRANSACTION -> ambushes.strike(step, () -> rigged.machine(name).kill());
+      case PAUSE_IN_TRANSACTION -> ambushes.strike(step, () -> rigged.machine(name).pause());
+      case POWER_LOSS_IN_TRANSACTION ->
+          ambushes.strike(step, () -> losePower(List.of(name), random));
       case RIVAL_COURIERS -> isolateInTransaction(step);
       case POISON_VALUE ->
           new StuckUpdates(rigged.cluster(), timeline, findings, step).poison(random);
@@ -117,14 +121,6 @@ final class Tormentor {
       case KILL_CLIENT -> tally.client(name).kill();
       default -> throw new IllegalArgumentException(step + " destroys data");
     };
-  }
-
-  private Undo inTransaction(String database, Blow blow) throws IOException {
-    try (Trap trap = new Trap(rigged.cluster().addressOf(database))) {
-      boolean caught = trap.set() && trap.awaitDelivery();
-      findings.note(database + (caught ? " is in mid-transaction" : " has no delivery to catch"));
-      return blow.strike();
-    }
   }
 
   private Undo isolateInTransaction(Step step) throws InterruptedException {

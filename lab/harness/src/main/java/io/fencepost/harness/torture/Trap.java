@@ -53,6 +53,7 @@ final class Trap implements AutoCloseable {
 
   /** False if other faults keep the database from answering. */
   boolean set() {
+    close();
     try {
       connection = DriverManager.getConnection(withTimeouts(url));
       connection.setAutoCommit(false);

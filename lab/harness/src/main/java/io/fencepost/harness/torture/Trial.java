@@ -104,6 +104,7 @@ final class Trial {
       }
       findings.note("healed");
       finishOverrides();
+      tormentor.makeUpForMisses();
       traffic.awaitOutcomes();
       return new Outage(null, beganMicros, nowMicros());
     }
