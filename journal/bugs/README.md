@@ -699,6 +699,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [LC3. A change of telephone number erased an allergy](LC3-telephone-number-erases-an-allergy.md)
 - [LC4. An update that arrived was called lost](LC4-update-that-arrived-is-called-lost.md)
 - [LC5. One update could not delete a row and its children](LC5-one-update-cannot-delete-a-row-and-its-children.md)
+- [MB1 and MB3. The guard missed a row that came before the first part, and removals](MB1-guard-misses-a-row-that-came-before-the-first-part.md)
 - [MB2. An update of a table named `settlements` was not seen](MB2-update-of-a-table-named-settlements-is-not-seen.md)
 - [TA1. Old disks lost what no database had marked](TA1-old-disks-lose-what-no-database-has-marked.md)
 - [A department's statements took one commit for each update](notes-of-statements-miss-their-rows.md)

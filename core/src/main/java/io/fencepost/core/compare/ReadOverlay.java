@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.fencepost.protocol.OwnStatements;
+import io.fencepost.protocol.ReadScope;
 import io.fencepost.protocol.Withheld;
 import io.fencepost.protocol.WithheldFields;
 import java.util.List;

@@ -15,6 +15,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.JsonTrees;
 import io.fencepost.protocol.OwnStatements;
+import io.fencepost.protocol.ReadScope;
 import io.fencepost.protocol.Withheld;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.OwnStatements;
+import io.fencepost.protocol.ReadScope;
 import io.fencepost.targets.jdbc.Handover.Settings;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -61,10 +62,14 @@ final class OwnReads {
   private final Dialect dialect;
   private final NamedStatement read;
   private final NamedStatement keys;
+  private final OwnStatements own;
   private final String hash;
+  private final String hashOfKeys;
 
   OwnReads(Dialect dialect, OwnStatements own) {
     this.dialect = dialect;
+    this.own = own;
+    hashOfKeys = ReadBack.hashOf(own.getKeysBytes());
     read = query("read", own.getRead(), List.of("entity"));
     hash = ReadBack.hashOf(own.getReadBytes());
     keys = query("keys", own.getKeys(), List.of("after", "limit"));
@@ -78,6 +83,22 @@ final class OwnReads {
   /** Tells its {@code read} from another. */
   String hash() {
     return hash;
+  }
+
+  String hashOfKeys() {
+    return hashOfKeys;
+  }
+
+  /** What it means that a row with the given fields lacks the missing ones. */
+  ReadScope scope(List<String> given, List<String> missing) {
+    return ReadScope.of(own, List.of(), given, missing);
+  }
+
+  /** Whether {@code read} takes that field out, as in {@code to_jsonb(p) - 'seen'}. */
+  boolean subtracts(String field) {
+    return Pattern.compile("-\\s*" + Pattern.quote("'" + field + "'"))
+        .matcher(own.getRead())
+        .find();
   }
 
   NamedStatement keys() {

@@ -87,17 +87,23 @@ final class PartDigest {
         .isPresent();
   }
 
-  /** Whether a part has a field that the earlier value had, and that what is held now lacks. */
-  static boolean bringsBack(String digest, String earlier, ByteString held) {
-    Set<Long> names = fieldsIn(digest).orElseGet(HashSet::new);
-    names.retainAll(fieldsIn(earlier).orElseGet(HashSet::new));
-    names.removeIf(hash -> (hash & ~NAME_BITS) != 0);
-    objectIn(held)
-        .ifPresent(
-            row ->
-                row.fieldNames()
-                    .forEachRemaining(name -> names.remove(hashOfText(name) & NAME_BITS)));
-    return !names.isEmpty();
+  /** The fields of a part that the earlier value had, and that what is held now lacks. */
+  static List<String> broughtBack(ByteString part, String earlier, ByteString held) {
+    Set<Long> had = fieldsIn(earlier).orElseGet(Set::of);
+    Set<String> present = Set.copyOf(namesIn(held));
+    return objectIn(part).stream()
+        .flatMap(JsonNode::propertyStream)
+        .filter(it -> !it.getValue().isNull())
+        .map(Map.Entry::getKey)
+        .filter(name -> had.contains(hashOfText(name) & NAME_BITS) && !present.contains(name))
+        .toList();
+  }
+
+  static List<String> namesIn(ByteString value) {
+    return objectIn(value).stream()
+        .flatMap(JsonNode::propertyStream)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static Optional<JsonNode> objectIn(ByteString held) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.protocol.Withheld;
 import io.fencepost.protocol.WithheldFields;
+import io.fencepost.protocol.Write;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -16,39 +17,65 @@ import java.util.Optional;
  *
  * <p>It is stored in the databases, so neither the hashes nor the encoding may ever change.
  *
- * @param statement the {@link #hashOf} the statement that was run
+ * @param statement the {@link #hashOf} the statement that was run. Empty if it is only presumed
+ * @param keys that of the {@code keys} statement, which tells a move to other tables
  * @param exact that of its answer
  * @param digest the answer's {@link PartDigest}
  * @param withheld empty if either value cannot be taken apart, or too many fields are lacking
  */
-record ReadBack(String statement, String exact, String digest, Optional<Withheld> withheld) {
+record ReadBack(
+    String statement, String keys, String exact, String digest, Optional<Withheld> withheld) {
   private static final int MAX_WITHHELD_BYTES = 4_000;
 
   private static final String MARK = "=";
 
-  static ReadBack of(String statement, ByteString part, ByteString row) {
-    return new ReadBack(statement, hashOf(row), PartDigest.of(row), withheldOf(part, row));
+  /** For an entity that has had no part. */
+  static final ReadBack NO_ROW = presumed(ByteString.EMPTY);
+
+  static ReadBack of(OwnReads reads, ByteString part, ByteString row) {
+    return new ReadBack(
+        reads.hash(), reads.hashOfKeys(), hashOf(row), PartDigest.of(row), withheldOf(part, row));
+  }
+
+  /** If the write itself says what {@code read} gave before it: nothing, or an imported part. */
+  static Optional<ReadBack> presumedBefore(Write write) {
+    return write.getFirst() && !write.getAfterGiveUp() && !write.getRepair()
+        ? Optional.of(NO_ROW)
+        : WrittenParts.importedPartOf(write)
+            .map(ReadBack::presumed)
+            .filter(it -> !it.digest().equals(PartDigest.UNKNOWN));
+  }
+
+  private static ReadBack presumed(ByteString row) {
+    return new ReadBack("", "", hashOf(row), PartDigest.of(row), Optional.empty());
   }
 
   /** Empty unless {@link #word} has made it. */
   static Optional<ReadBack> parse(String word) {
     List<String> pieces = Splitter.on(':').splitToList(word);
-    return pieces.size() < 4 || !pieces.get(0).equals(MARK)
-        ? Optional.empty()
-        : Optional.of(
-            new ReadBack(
-                pieces.get(1),
-                pieces.get(2),
-                pieces.get(3),
-                pieces.stream().skip(4).findFirst().flatMap(ReadBack::decode)));
+    if (pieces.size() < 4 || !pieces.get(0).equals(MARK)) {
+      return Optional.empty();
+    }
+    List<String> statements = Splitter.on('/').splitToList(pieces.get(1));
+    return Optional.of(
+        new ReadBack(
+            statements.get(0),
+            statements.size() > 1 ? statements.get(1) : "",
+            pieces.get(2),
+            pieces.get(3),
+            pieces.stream().skip(4).findFirst().flatMap(ReadBack::decode)));
   }
 
   static String hashOf(ByteString text) {
     return Hashing.farmHashFingerprint64().hashBytes(text.asReadOnlyByteBuffer()).toString();
   }
 
+  boolean isPresumed() {
+    return statement.isEmpty();
+  }
+
   String word() {
-    return String.join(":", MARK, statement, exact, digest)
+    return String.join(":", MARK, statement + "/" + keys, exact, digest)
         + withheld.map(it -> ":" + Base64.getEncoder().encodeToString(it.toByteArray())).orElse("");
   }
 

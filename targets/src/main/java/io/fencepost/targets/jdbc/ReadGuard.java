@@ -112,6 +112,7 @@ final class ReadGuard {
   }
 
   private Optional<Due> dueAmong(List<Write> following) {
+    Optional<ReadBack> readBack = following.stream().findFirst().flatMap(this::readBackBefore);
     Write next =
         following.stream()
             .filter(it -> it.getKind() != Write.Kind.TOKEN_ONLY)
@@ -122,13 +123,19 @@ final class ReadGuard {
     }
     List<String> parts = new ArrayList<>();
     WrittenParts.importedPartOf(following.get(0)).map(PartDigest::of).ifPresent(parts::add);
-    Optional<ReadBack> readBack = Optional.empty();
-    if (notes.isPresent()) {
-      notes.get().digestOf(next.getEntity()).ifPresent(parts::add);
-      readBack = notes.get().readBackOf(next.getEntity());
-    }
+    notes.flatMap(it -> it.digestOf(next.getEntity())).ifPresent(parts::add);
     parts.removeIf(PartDigest.UNKNOWN::equals);
     return Optional.of(new Due(next, parts, readBack));
+  }
+
+  /** What is presumed is kept in the notes, since a later write will not say it again. */
+  private Optional<ReadBack> readBackBefore(Write write) {
+    Optional<ReadBack> presumed = ReadBack.presumedBefore(write);
+    if (notes.isEmpty()) {
+      return presumed;
+    }
+    presumed.ifPresent(it -> notes.get().presume(write.getEntity(), it));
+    return notes.get().readBackOf(write.getEntity());
   }
 
   private void judge(Due due, ByteString row) {
@@ -159,16 +166,29 @@ final class ReadGuard {
       return !PartDigest.explain(witnesses, row);
     }
     witnesses.add(readBack.digest());
-    if (!readBack.statement().equals(reads.hash())) {
-      // Another statement may give fewer fields, or read a table that is still empty.
-      return !row.isEmpty() && !PartDigest.explain(witnesses, row);
+    boolean isSameRead = readBack.statement().equals(reads.hash());
+    if (!PartDigest.explain(witnesses, row)) {
+      // After a move, the statements read tables that lack each row until it is written there.
+      return !row.isEmpty()
+          || isSameRead
+          || readBack.isPresumed()
+          || readBack.keys().equals(reads.hashOfKeys());
     }
-    return !PartDigest.explain(witnesses, row)
-        || PartDigest.bringsBack(wanted, readBack.digest(), row);
+    List<String> missing = PartDigest.broughtBack(due.write().getValue(), readBack.digest(), row);
+    return !missing.isEmpty() && (isSameRead || wereRemoved(missing, readBack, row));
+  }
+
+  /** The statement that gave those fields may have been another, which gave more. */
+  private boolean wereRemoved(List<String> missing, ReadBack readBack, ByteString row) {
+    return switch (reads.scope(PartDigest.namesIn(row), missing)) {
+      case WHOLE_VALUE -> true;
+      case SOME_FIELDS -> false;
+      case UNKNOWN -> readBack.isPresumed() && !missing.stream().allMatch(reads::subtracts);
+    };
   }
 
   private void note(Write write, ByteString row) {
-    ReadBack found = ReadBack.of(reads.hash(), write.getValue(), row);
+    ReadBack found = ReadBack.of(reads, write.getValue(), row);
     lastSeen.put(write.getEntity(), found.exact());
     notes.ifPresent(it -> it.addReadBack(write, found));
   }

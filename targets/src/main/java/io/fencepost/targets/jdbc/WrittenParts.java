@@ -38,6 +38,9 @@ final class WrittenParts {
     /** Of the last write of each entity that has one, whether or not that passes. */
     private final Map<String, Map.Entry<Long, ReadBack>> readBacks = new HashMap<>();
 
+    /** They stand in where none was noted, and are stored with any note of their entity. */
+    private final Map<String, ReadBack> presumed = new HashMap<>();
+
     private Notes(Connection connection, List<String> entities) throws SQLException {
       this.connection = connection;
       // An answer that came after the tokens were advanced would give the places that rows have
@@ -59,9 +62,18 @@ final class WrittenParts {
       readBacks.put(write.getEntity(), Map.entry(write.getToken(), found));
     }
 
-    /** As it was noted before this transaction. */
+    void presume(String entity, ReadBack readBack) {
+      presumed.put(entity, readBack);
+    }
+
+    /** As of the start of this transaction. */
     Optional<ReadBack> readBackOf(String entity) {
-      return readBackIn(before, entity);
+      boolean neverHadData =
+          dataTokenIn(before, entity).equals(Optional.of(0L))
+              && digestIn(before, entity).equals(Optional.of(PartDigest.UNKNOWN));
+      return readBackIn(before, entity)
+          .or(() -> Optional.ofNullable(presumed.get(entity)))
+          .or(() -> Optional.of(ReadBack.NO_ROW).filter(it -> neverHadData));
     }
 
     /** Takes the writes that have advanced their tokens, each entity's in order. */

@@ -159,6 +159,77 @@ class ReadGuardTest extends OnEachServer {
   }
 
   @Test
+  void aRowThatCameBeforeTheFirstPartIsGuarded() {
+    Target target = giving(FIELDS, "");
+    offer(target, onlyEvents("a", 1, 0, charge(1)), givenUp("b", 2, 0));
+    offer(target, onlyEvents("c", 3, 0, charge(1)), givenUp("d", 4, 0));
+    offer(target, asFirst(givenUp("c", 5, 3)));
+    server.execute(
+        "INSERT INTO patients (id, allergy) VALUES ('a', 'nuts'), ('b', 'nuts'), ('c', 'nuts')");
+
+    assertThat(
+            verdicts(
+                target,
+                asFirst(put("a", 6, 1, "'phone':2")),
+                put("b", 7, 2, "'phone':2"),
+                put("c", 8, 5, "'phone':2"),
+                put("d", 9, 4, "'phone':2")))
+        .containsExactly(ROW_CHANGED, ROW_CHANGED, ROW_CHANGED, APPLIED);
+    assertThat(verdicts(target, put("b", 7, 2, "'allergy':'nuts'"))).containsExactly(APPLIED);
+  }
+
+  @Test
+  void aDeletionIsNoticedByAnotherReadButNotAfterAMove() {
+    offer(giving(FIELDS, ""), put("a", 1, 0, "'phone':1"));
+    server.execute("DELETE FROM patients");
+
+    assertThat(verdicts(giving("'phone', phone", ""), put("a", 2, 1, "'phone':2")))
+        .containsExactly(ROW_CHANGED);
+    assertThat(verdicts(withDocuments("doc"), put("a", 2, 1, "'phone':2"))).containsOnly(APPLIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"doc", "concat(doc)"})
+  void aFieldThatWasRemovedFromAnImportedRowIsNotBroughtBack(String read) {
+    Target target = withDocuments(read);
+    server.execute(
+        "INSERT INTO docs VALUES ('a', '{\"bed\":1,\"phone\":1}'), ('b', '{\"bed\":1}')");
+    offer(target, imported(onlyEvents("a", 1, 0, charge(1)), "'bed':1,'phone':1"));
+    server.execute("UPDATE docs SET doc = '{\"bed\":1}'");
+
+    assertThat(
+            verdicts(
+                target,
+                put("a", 2, 1, "'bed':2,'phone':1"),
+                imported(put("b", 3, 0, "'bed':2,'phone':1"), "'bed':1,'phone':1")))
+        .containsExactly(ROW_CHANGED, ROW_CHANGED);
+    assertThat(verdicts(target, put("a", 2, 1, "'bed':2"))).containsExactly(APPLIED);
+  }
+
+  @Test
+  void anotherReadOfTheWholeValueShowsARemovedField() {
+    offer(withDocuments("doc"), put("a", 1, 0, "'bed':1,'phone':1"));
+    server.execute("UPDATE docs SET doc = '{\"bed\":1}'");
+
+    assertThat(verdicts(withDocuments("docs.doc"), put("a", 2, 1, "'bed':2,'phone':1")))
+        .containsExactly(ROW_CHANGED);
+  }
+
+  @Test
+  void aReadThatNowGivesFewerFieldsParksNothing() {
+    offer(withDocuments("doc"), put("a", 1, 0, "'bed':1,'phone':1"));
+    server.execute("INSERT INTO docs SELECT 'b', doc FROM docs");
+    String fewer = server.either("doc::jsonb - 'phone'", "json_object('bed', 1)");
+
+    assertThat(
+            verdicts(
+                withDocuments(fewer),
+                put("a", 2, 1, "'bed':1,'phone':2"),
+                imported(put("b", 3, 0, "'bed':1,'phone':2"), "'bed':1,'phone':1")))
+        .containsExactly(APPLIED, APPLIED);
+  }
+
+  @Test
   void anOperatorMayDoWithoutIt() {
     Target target = giving(FIELDS, ", unguarded: true");
     offer(target, put("a", 1, 0, "'phone':1"));
@@ -185,6 +256,28 @@ class ReadGuardTest extends OnEachServer {
                 CHANGE));
   }
 
+  private Target withDocuments(String read) {
+    server.execute("CREATE TABLE IF NOT EXISTS docs (id varchar(8) PRIMARY KEY, doc text)");
+    return connect(
+        """
+        {statements: {
+           write: "INSERT INTO docs VALUES (:entity, :value) %s doc = :value",
+           read: "SELECT %s FROM docs WHERE id = :entity",
+           keys: "SELECT id FROM docs WHERE id > :after ORDER BY id LIMIT :limit"},
+         events: {charge: "SELECT 1"}}
+        """
+            .formatted(
+                server.either("ON CONFLICT (id) DO UPDATE SET", "ON DUPLICATE KEY UPDATE"), read));
+  }
+
+  private static Write givenUp(String entity, long token, long previous) {
+    return onlyEvents(entity, token, previous);
+  }
+
+  private static Write asFirst(Write write) {
+    return write.toBuilder().setFirst(true).build();
+  }
+
   private List<String> allergies() {
     return server.query("SELECT allergy FROM patients ORDER BY id");
   }
@@ -194,9 +287,13 @@ class ReadGuardTest extends OnEachServer {
   }
 
   private static Write imported(Write write) {
+    return imported(write, "'phone':1,'allergy':null");
+  }
+
+  private static Write imported(Write write, String fields) {
     return write.toBuilder()
         .clearFirst()
-        .setReplaces(ByteString.copyFromUtf8(json("{'phone':1,'allergy':null}")))
+        .setReplaces(ByteString.copyFromUtf8(json("{" + fields + "}")))
         .build();
   }
 }

@@ -1,13 +1,12 @@
-package io.fencepost.core.compare;
+package io.fencepost.protocol;
 
-import io.fencepost.protocol.OwnStatements;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** What it means that a department's {@code read} does not give some field of a part. */
-enum ReadScope {
+public enum ReadScope {
   /** It gives the same fields for every entity, and says nothing of the others. */
   SOME_FIELDS,
   /** It gives back the value that was stored, so a field that this lacks has been removed. */
@@ -26,7 +25,7 @@ enum ReadScope {
    * @param given the names of that object's fields which it has given for an entity
    * @param missing those of that entity's part which it has not
    */
-  static ReadScope of(
+  public static ReadScope of(
       OwnStatements own, List<String> path, Collection<String> given, Collection<String> missing) {
     String read = own.getRead();
     if (DROPS_NULLS.matcher(read).find() || missing.stream().anyMatch(it -> names(read, it))) {
@@ -42,7 +41,7 @@ enum ReadScope {
   }
 
   /** Whether a statement takes that value, or one that it lies within. */
-  static boolean isStoredWhole(OwnStatements own, List<String> path) {
+  public static boolean isStoredWhole(OwnStatements own, List<String> path) {
     String place = path.stream().map(it -> "." + it).collect(Collectors.joining()) + ".";
     return PARAMETER
         .matcher(own.getWrite() + " " + own.getRestore())
