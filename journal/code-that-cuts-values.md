@@ -28,7 +28,10 @@ These were tried on MariaDB 10.11, with 500 for a `tinyint`, or `CAST('2,5' AS S
 | into a procedure's argument, in a lax session or by `JSON_TABLE` | A warning, which outlasts the procedure's statements and is read |
 | into a user variable, through a cursor, or through a derived table into a variable | **It is cut, and no warning is left.** So is a `GROUP_CONCAT` that is selected into a variable |
 
-The last row remains, for strict routines and triggers. Refusing every variable and cursor would be the third option again. The manual states it.
+At first all of the last row remained. Now a user variable, `CURSOR` and a `FOR ... IN` loop count as words too. A bare `@` or `FOR` would have refused the manual's own guard, which has `'@'`, and every `FOR UPDATE` and handler.
+Code that only reads a user variable is refused as well, since telling that from an assignment takes a parser.
+
+A derived table or a `GROUP_CONCAT` that is selected into a declared variable remains: with the new words in place, such a procedure still stored `2,5` as 2. The only word that covers it is `SELECT`, which would be the third option again. The manual states it.
 
 ## Compound statements
 

@@ -23,6 +23,13 @@ final class MariaDbCuts {
   private static final Pattern LAX_WORD =
       Pattern.compile("(?i)\\b(?:(?<!\\bDELETE\\s)IGNORE|JSON_TABLE|EXECUTE|sql_mode)\\b");
 
+  /**
+   * Even a strict mode only warns of what goes into a user variable, or into the cursor of a loop.
+   * This spares a lone '@' in quotes, the server's variables, and FOR UPDATE and its kin.
+   */
+  private static final Pattern UNCHECKED_PLACE =
+      Pattern.compile("(?i)(?<![@'])@(?![@%\\s])[\\w$]*+|\\bCURSOR\\b|\\bFOR(?=\\s++\\S++\\s++IN\\b)");
+
   private static final String REFUSAL =
       "MariaDB would not tell if stored code cut a value, so no update is run: %s. Change that, or vouch that the code cuts none, with \"trusted_code\": [%s] in the database's options.";
 
@@ -33,7 +40,11 @@ final class MariaDbCuts {
     if (!modes.contains("STRICT_")) {
       return Optional.of("was not made in a strict sql_mode");
     }
-    Matcher word = LAX_WORD.matcher(code);
+    return wordIn(code, LAX_WORD);
+  }
+
+  private static Optional<String> wordIn(String code, Pattern words) {
+    Matcher word = words.matcher(code);
     return word.find() ? Optional.of("has the word " + word.group()) : Optional.empty();
   }
 
@@ -63,7 +74,7 @@ final class MariaDbCuts {
     if (program.text().isEmpty()) {
       return Optional.of("cannot be read by this account");
     }
-    Optional<String> laxness = laxnessOf(program.text(), program.modes());
+    Optional<String> laxness = laxnessOf(program.text(), program.modes()).or(() -> wordIn(program.text(), UNCHECKED_PLACE));
     boolean mayRunHidden =
         laxness.isEmpty()
             && program.hasOthersRights()

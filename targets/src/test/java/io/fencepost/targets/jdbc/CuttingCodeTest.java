@@ -39,7 +39,11 @@ class CuttingCodeTest extends OnEachServer {
         "TRADITIONAL | INSERT IGNORE INTO t VALUES (n) | has the word IGNORE",
         "TRADITIONAL | SET STATEMENT sql_mode = '' FOR INSERT INTO t VALUES (n) | has the word sql_mode",
         "TRADITIONAL | EXECUTE IMMEDIATE CONCAT('INSERT IG', 'NORE INTO t VALUES (?)') USING n | has the word EXECUTE",
-        "TRADITIONAL | INSERT INTO t SELECT d FROM JSON_TABLE(n, '$' COLUMNS (d tinyint PATH '$')) j | has the word JSON_TABLE"
+        "TRADITIONAL | INSERT INTO t SELECT d FROM JSON_TABLE(n, '$' COLUMNS (d tinyint PATH '$')) j | has the word JSON_TABLE",
+        "TRADITIONAL | SET @n = CAST(CONCAT('2,', n) AS SIGNED); INSERT INTO t VALUES (@n) | has the word @n",
+        "TRADITIONAL | SELECT n INTO@`n`; INSERT INTO t VALUES (@`n`) | has the word @",
+        "TRADITIONAL | DECLARE c CURSOR FOR SELECT n; OPEN c; FETCH c INTO n; INSERT INTO t VALUES (n) | has the word CURSOR",
+        "TRADITIONAL | FOR it IN (SELECT n AS m) DO INSERT INTO t VALUES (it.m); END FOR | has the word FOR"
       })
   void updatesAreKeptUntilTheCodeIsStrict(String mode, String body, String why) {
     server.execute("SET sql_mode = " + mode, procedure("q", body));
@@ -54,6 +58,22 @@ class CuttingCodeTest extends OnEachServer {
     server.execute(procedure("q", STORE));
     assertThat(verdicts(target, TOO_LARGE)).containsExactly(REJECTED);
     assertThat(server.query("SELECT dose FROM t")).isEmpty();
+  }
+
+  @Test
+  void ordinaryCodeNeedsNoTrust() {
+    server.execute(
+        procedure(
+            "p",
+            """
+            DECLARE other int; DECLARE EXIT HANDLER FOR 1205 RESIGNAL;
+            SELECT count(*) INTO other FROM log WHERE id IN (1, 2) FOR UPDATE;
+            IF SUBSTRING_INDEX(USER(), '@', 1) <> @@hostname THEN INSERT INTO t VALUES (n); END IF"""),
+        "CREATE TRIGGER copy AFTER INSERT ON t FOR EACH ROW INSERT INTO log VALUES (1, NEW.dose)");
+    Target target = connect("{" + CALL + "}");
+
+    assertThat(problemsOf(target)).isEmpty();
+    assertThat(verdicts(target, write("a", 1, 0, json("{'dose':5}")))).containsExactly(APPLIED);
   }
 
   @Test

@@ -75,7 +75,7 @@ class HiddenTimeOutTest extends OnEachServer {
 
   @Test
   void aSlowUpdateIsAppliedOnceAndASlowRefusalCounts() {
-    createCharge(false, server.either("PERFORM pg_sleep(1.3);", "SET @slept = SLEEP(1.2);"));
+    createCharge(false, server.either("PERFORM pg_sleep(1.3);", "DO SLEEP(1.2);"));
     server.execute("UPDATE accounts SET cents = 8 WHERE id = 2");
     Target target = connect(CALL);
 
@@ -115,6 +115,6 @@ class HiddenTimeOutTest extends OnEachServer {
             "CREATE PROCEDURE charge(who int) LANGUAGE plpgsql AS $$ BEGIN %s EXCEPTION WHEN OTHERS THEN %s; END $$"
                 .formatted(charge, swallows ? "NULL" : "RAISE 'The charge failed'"),
             "CREATE PROCEDURE charge(who int) BEGIN DECLARE EXIT HANDLER FOR SQLEXCEPTION %s; %s END"
-                .formatted(swallows ? "SET @failed = 1" : "RESIGNAL SQLSTATE '45000'", charge)));
+                .formatted(swallows ? "BEGIN END" : "RESIGNAL SQLSTATE '45000'", charge)));
   }
 }

@@ -168,7 +168,7 @@ class IndirectWritesTest extends OnEachServer {
           procedure(
               "charge(n int)",
               "CREATE TEMPORARY TABLE IF NOT EXISTS charges (n int NOT NULL) ENGINE = Aria;"
-                  + " SET @run = NEXTVAL(runs); INSERT INTO charges VALUES (n)"));
+                  + " DO NEXTVAL(runs); INSERT INTO charges VALUES (n)"));
       Target target = connect(statement("CALL charge(:value.n)"));
       Write done = write("done", 1, 0, json("{'n':100}"));
       offer(target, done);
