@@ -39,6 +39,22 @@ The search took `WHERE id = :entity`, and a few spellings of it, for proof that 
 
 The benchmark's own audit trigger on MariaDB reads the ready-made table, so the benchmark now declares its entities independent.
 
+## What MariaDB does not show
+
+Two kinds of database still passed for unordered. A trigger with another account's rights called a function that the nodes' account could not see, which the search took for one of the server's own.
+And the search learned of a foreign key only from its child, so it never saw a table that only cascades change. PostgreSQL missed such a table's own keys too.
+
+| gap | rule |
+| --- | --- |
+| An unseen function | Code with another's rights is a doubt if it has a call, unless the account sees all code. No list of the server's own functions is kept |
+| A child that the account can see | One query finds the children of each table whose rows change, except the fence. It opens every table: 27, 5 and 3 ms in three tries with 500 tables |
+| A cascade of new values | It can take a key as well as free one, so it is a doubt on both servers |
+| An unseen parent | It counts as changed by a cascade, if there is a mapped table |
+| An unseen child | A unique key with a mapped column is a doubt, since the child may follow that column |
+
+An unseen child that follows columns which are not unique remains. Only a doubt for every index with a mapped column would cover it, and InnoDB gives each foreign key such an index.
+An unseen child that only holds a deletion up is left too: to doubt that would order every mapped table under the rights that the manual advises, and the deletion is tried again until it passes.
+
 ## The backstop
 
 The search reads SQL by patterns, and is up to ten seconds old. So on PostgreSQL each transaction lists the tables on which it holds a writer's lock, each with an outline of its unique keys, triggers and rules.

@@ -63,6 +63,10 @@ interface KeyCatalogue {
         Optional<String> view) {
       this(name, columns, keys, programs, view, Map.of());
     }
+
+    Table withoutPrograms() {
+      return new Table(name, columns, keys, List.of(), view, outlines);
+    }
   }
 
   /**
@@ -96,8 +100,27 @@ interface KeyCatalogue {
   /** The same for those of the department's routines that can touch tables. */
   List<Routine> routines(Connection connection, List<Name> names, String home) throws SQLException;
 
+  /** The foreign keys that refer to the table, unless {@link #tables} gives those too. */
+  default List<Key> keysTo(Connection connection, Name parent) throws SQLException {
+    return List.of();
+  }
+
+  default boolean cascadesFireTriggers() {
+    return true;
+  }
+
   /** Whether a program can use a table that {@link #tables} does not give. */
   default boolean mayHideTables() {
+    return false;
+  }
+
+  /** If not, a foreign key may lead to or from a table of which nothing is told. */
+  default boolean showsAllKeys(Connection connection) throws SQLException {
+    return true;
+  }
+
+  /** Whether that routine, trigger or view can call one that {@link #routines} does not give. */
+  default boolean mayCallUnseen(Connection connection, Name program) throws SQLException {
     return false;
   }
 

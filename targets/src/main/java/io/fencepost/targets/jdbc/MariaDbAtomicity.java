@@ -8,7 +8,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,8 +30,6 @@ final class MariaDbAtomicity implements Atomicity {
       Pattern.compile("(?i)\\b(?:(?<!KEY\\s)UPDATE|DELETE)\\b");
 
   private static final Pattern DYNAMIC = Pattern.compile("(?i)\\bEXECUTE\\b");
-
-  private static final List<String> SHOW_A_TABLE = List.of("SELECT", "REFERENCES");
 
   private static final String UNSEEN =
       "%s runs with another account's rights, and may write a table without transactions that this one cannot see, so updates could take effect more than once. Show it the names of all tables, with GRANT REFERENCES ON *.*, or use SQL SECURITY INVOKER.";
@@ -190,8 +187,7 @@ final class MariaDbAtomicity implements Atomicity {
     }
     boolean isOpaque = isOpaque(program);
     if (program.hasOthersRights()) {
-      List<String> rights = MariaDbCatalogue.globalRights(connection);
-      if (Collections.disjoint(rights, SHOW_A_TABLE)) {
+      if (!MariaDbCatalogue.showsAllTables(connection)) {
         return Optional.of(UNSEEN.formatted(program.name()));
       }
       isOpaque |= !MariaDbCatalogue.showsAllPrograms(connection);

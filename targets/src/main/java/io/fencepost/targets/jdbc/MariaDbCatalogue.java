@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -173,13 +174,17 @@ final class MariaDbCatalogue {
   }
 
   /** Those on the whole server. A session that began before they were granted lacks them. */
-  static List<String> globalRights(Connection connection) throws SQLException {
+  private static List<String> globalRights(Connection connection) throws SQLException {
     String query =
         """
         SELECT privilege_type FROM information_schema.user_privileges
         WHERE BINARY REPLACE(grantee, '''', '') = CURRENT_USER() AND EXISTS (
           SELECT 1 FROM information_schema.tables WHERE table_schema = 'mysql' AND table_name = 'db')""";
     return Sql.query(connection, query, List.of(), row -> row.getString(1));
+  }
+
+  static boolean showsAllTables(Connection connection) throws SQLException {
+    return !Collections.disjoint(globalRights(connection), List.of("SELECT", "REFERENCES"));
   }
 
   static boolean showsAllPrograms(Connection connection) throws SQLException {

@@ -28,7 +28,8 @@ final class MariaDbCuts {
    * This spares a lone '@' in quotes, the server's variables, and FOR UPDATE and its kin.
    */
   private static final Pattern UNCHECKED_PLACE =
-      Pattern.compile("(?i)(?<![@'])@(?![@%\\s])[\\w$]*+|\\bCURSOR\\b|\\bFOR(?=\\s++\\S++\\s++IN\\b)");
+      Pattern.compile(
+          "(?i)(?<![@'])@(?![@%\\s])[\\w$]*+|\\bCURSOR\\b|\\bFOR(?=\\s++\\S++\\s++IN\\b)");
 
   private static final String REFUSAL =
       "MariaDB would not tell if stored code cut a value, so no update is run: %s. Change that, or vouch that the code cuts none, with \"trusted_code\": [%s] in the database's options.";
@@ -74,7 +75,9 @@ final class MariaDbCuts {
     if (program.text().isEmpty()) {
       return Optional.of("cannot be read by this account");
     }
-    Optional<String> laxness = laxnessOf(program.text(), program.modes()).or(() -> wordIn(program.text(), UNCHECKED_PLACE));
+    Optional<String> laxness =
+        laxnessOf(program.text(), program.modes())
+            .or(() -> wordIn(program.text(), UNCHECKED_PLACE));
     boolean mayRunHidden =
         laxness.isEmpty()
             && program.hasOthersRights()

@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import io.fencepost.targets.jdbc.MariaDbCatalogue.Entry;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -14,13 +15,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
-/** Each query names one table, so that the server opens no other. */
+/** Where it can, a query names one table, so that the server opens no other. */
 final class MariaDbKeys implements KeyCatalogue {
   /** A duplicate entry, a missing parent and a remaining child, each under its several codes. */
   private static final Set<Integer> CONFLICTS =
       Set.of(1062, 1169, 1586, 1761, 1762, 1216, 1452, 1217, 1451);
 
   private static final String IGNORES_CASE = "SELECT @@lower_case_table_names";
+  private static final String TRIGGER = "the trigger ";
   private static final String OF_TABLE = " table_schema = ? AND table_name = ?";
 
   private static final String COLUMNS =
@@ -44,6 +46,13 @@ final class MariaDbKeys implements KeyCatalogue {
       WHERE referenced_table_name IS NOT NULL AND%s GROUP BY 1, 3, 4"""
           .formatted(OF_TABLE);
 
+  /** The server must open every table to find a parent's children. */
+  private static final String CHILDREN =
+      """
+      SELECT DISTINCT table_schema, table_name FROM information_schema.key_column_usage
+      WHERE referenced_table_schema = ? AND referenced_table_name = ?
+        AND table_schema NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')""";
+
   /** An account with few rights is shown none, and then each foreign key may cascade. */
   private static final String RESTRICTING =
       """
@@ -65,19 +74,34 @@ final class MariaDbKeys implements KeyCatalogue {
       SELECT routine_schema, routine_name, routine_definition FROM information_schema.routines
       WHERE routine_schema = ? AND routine_name IN (%s)""";
 
+  /** The routines in a package are not listed, and count as unreadable. */
+  private static final String PACKAGE =
+      """
+      SELECT 1 FROM information_schema.routines
+      WHERE routine_schema = ? AND routine_name = ? AND routine_type = 'PACKAGE'""";
+
   private static final String PARAMETERS =
       """
       SELECT parameter_name FROM information_schema.parameters
       WHERE specific_schema = ? AND specific_name = ? AND ordinal_position > 0
       ORDER BY ordinal_position""";
 
+  /** The programs whose rights may reach further than the account can see. */
+  private record Borrowers(List<Entry> programs) {
+    static Borrowers of(Connection connection) throws SQLException {
+      return new Borrowers(
+          MariaDbCatalogue.showsAllPrograms(connection)
+              ? List.of()
+              : MariaDbCatalogue.programs(connection).stream()
+                  .filter(Entry::hasOthersRights)
+                  .toList());
+    }
+  }
+
   @Override
   public List<Table> tables(Connection connection, Name given, String home) throws SQLException {
-    boolean ignoresCase =
-        Transactions.of(connection)
-            .once(
-                IGNORES_CASE, Boolean.class, () -> !Sql.text(connection, IGNORES_CASE).equals("0"));
-    Name name = nameOf(schemaOr(connection, given.schema(), home), given.name(), ignoresCase);
+    Name name =
+        nameOf(schemaOr(connection, given.schema(), home), given.name(), ignoresCase(connection));
     List<String> which = List.of(name.schema(), name.name());
     List<Map.Entry<String, Boolean>> columns =
         Sql.query(
@@ -85,7 +109,6 @@ final class MariaDbKeys implements KeyCatalogue {
     if (columns.isEmpty()) {
       return List.of();
     }
-    List<String> restricting = Sql.query(connection, RESTRICTING, which, row -> row.getString(1));
     List<String> generated =
         columns.stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).toList();
     List<Key> keys = new ArrayList<>();
@@ -105,22 +128,7 @@ final class MariaDbKeys implements KeyCatalogue {
                     /* cascades= */ false,
                     "",
                     listAt(row, 2))));
-    keys.addAll(
-        Sql.query(
-            connection,
-            FOREIGN,
-            which,
-            row ->
-                new Key(
-                    name,
-                    row.getString(1),
-                    listAt(row, 2),
-                    nameOf(row.getString(3), row.getString(4), ignoresCase),
-                    listAt(row, 5),
-                    List.of(),
-                    !restricting.contains(row.getString(1)),
-                    "",
-                    listAt(row, 2))));
+    keys.addAll(foreignKeys(connection, name));
     return List.of(
         new Table(
             name,
@@ -132,7 +140,7 @@ final class MariaDbKeys implements KeyCatalogue {
                 which,
                 row ->
                     new Routine(
-                        new Name(name.schema(), "the trigger " + row.getString(1)),
+                        new Name(name.schema(), TRIGGER + row.getString(1)),
                         List.of(),
                         Objects.toString(row.getString(2), ""))),
             keys.isEmpty()
@@ -148,10 +156,12 @@ final class MariaDbKeys implements KeyCatalogue {
     List<Routine> found = new ArrayList<>();
     for (String schema : names.stream().map(Name::schema).distinct().toList()) {
       List<String> arguments = Lists.newArrayList(schemaOr(connection, schema, home));
-      names.stream()
-          .filter(it -> it.schema().equals(schema))
-          .map(Name::name)
-          .forEach(arguments::add);
+      List<Name> called = names.stream().filter(it -> it.schema().equals(schema)).toList();
+      called.forEach(it -> arguments.add(it.name()));
+      if (!schema.isEmpty()
+          && !Sql.text(connection, PACKAGE, schemaOr(connection, "", home), schema).isEmpty()) {
+        called.forEach(it -> found.add(new Routine(it, List.of(), "")));
+      }
       for (Routine routine :
           Sql.query(
               connection,
@@ -171,14 +181,83 @@ final class MariaDbKeys implements KeyCatalogue {
   }
 
   @Override
+  public List<Key> keysTo(Connection connection, Name parent) throws SQLException {
+    boolean ignoresCase = ignoresCase(connection);
+    List<Key> keys = new ArrayList<>();
+    for (Name child :
+        Sql.query(
+            connection,
+            CHILDREN,
+            List.of(parent.schema(), parent.name()),
+            row -> nameOf(row.getString(1), row.getString(2), ignoresCase))) {
+      foreignKeys(connection, child).stream()
+          .filter(key -> parent.equals(key.parent()))
+          .forEach(keys::add);
+    }
+    return keys;
+  }
+
+  @Override
+  public boolean cascadesFireTriggers() {
+    return false;
+  }
+
+  @Override
   public boolean mayHideTables() {
     return true;
+  }
+
+  @Override
+  public boolean showsAllKeys(Connection connection) throws SQLException {
+    return MariaDbCatalogue.showsAllTables(connection);
+  }
+
+  @Override
+  public boolean mayCallUnseen(Connection connection, Name program) throws SQLException {
+    String title =
+        program.name().startsWith(TRIGGER)
+            ? program.name().substring(TRIGGER.length())
+            : program.name();
+    return Transactions.of(connection)
+        .once(Borrowers.class, Borrowers.class, () -> Borrowers.of(connection))
+        .programs()
+        .stream()
+        .anyMatch(
+            it ->
+                it.schema().equalsIgnoreCase(program.schema())
+                    && it.title().equalsIgnoreCase(title));
   }
 
   @Override
   public boolean isConflict(SQLException rejection) {
     return Throwables.getCausalChain(rejection).stream()
         .anyMatch(it -> it instanceof SQLException sql && CONFLICTS.contains(sql.getErrorCode()));
+  }
+
+  private static List<Key> foreignKeys(Connection connection, Name table) throws SQLException {
+    boolean ignoresCase = ignoresCase(connection);
+    List<String> which = List.of(table.schema(), table.name());
+    List<String> restricting = Sql.query(connection, RESTRICTING, which, row -> row.getString(1));
+    return Sql.query(
+        connection,
+        FOREIGN,
+        which,
+        row ->
+            new Key(
+                table,
+                row.getString(1),
+                listAt(row, 2),
+                nameOf(row.getString(3), row.getString(4), ignoresCase),
+                listAt(row, 5),
+                List.of(),
+                !restricting.contains(row.getString(1)),
+                "",
+                listAt(row, 2)));
+  }
+
+  private static boolean ignoresCase(Connection connection) throws SQLException {
+    return Transactions.of(connection)
+        .once(IGNORES_CASE, Boolean.class, () -> !Sql.text(connection, IGNORES_CASE).equals("0"));
   }
 
   /** A table must have only one, however it is spelled. */

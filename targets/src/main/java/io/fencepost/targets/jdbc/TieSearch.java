@@ -55,10 +55,21 @@ final class TieSearch {
   /** The tables that are written by or for code that catches errors. It must hear of their keys. */
   private final Set<Name> handled = new HashSet<>();
 
-  /** The tables that a cascade was followed to. MariaDB tells only of a table's parents. */
+  /** The tables that a cascade was followed to. */
   private final Set<Name> cascaded = new HashSet<>();
 
+  /** The keys of those tables, and the foreign keys to them. */
+  private final Set<Key> keysBehindCascades = new LinkedHashSet<>();
+
+  private final Map<Name, List<Key>> keysToTables = new HashMap<>();
+
   private boolean isUnderHandler;
+
+  /** Only in such a table of the department's does Fencepost change and delete rows itself. */
+  private boolean hasMappedTable;
+
+  /** No delivery deletes its rows, or changes their keys. */
+  private final Set<Name> fence = new HashSet<>();
 
   TieSearch(KeyCatalogue catalogue, Connection connection) {
     this(catalogue, connection, new HashMap<>(), Standard.PROVEN);
@@ -77,11 +88,13 @@ final class TieSearch {
 
   /**
    * @param own what Fencepost writes itself. While such a table is missing, nothing is delivered.
-   *     The last takes the parts, unless statements do
+   *     The first is the fence. The last takes the parts, unless statements do
    * @param statements those that take the parts
    */
   Ties run(List<Written> own, List<String> statements, Collection<String> events)
       throws SQLException {
+    hasMappedTable = own.size() > 1;
+    tablesNamed(own.get(0).table(), "").forEach(table -> fence.add(table.name()));
     for (Written written : own) {
       for (Table table : tablesNamed(written.table(), "")) {
         follow(table, written);
@@ -100,9 +113,12 @@ final class TieSearch {
     for (Key key : keys) {
       if (ties(key)) {
         between.add(key);
-      } else if (meetsCascade(key)) {
-        doubts.add("a cascade may change the rows that %s looks at".formatted(Ties.described(key)));
+      } else {
+        doubtCascades(key);
       }
+    }
+    for (Key key : Sets.difference(keysBehindCascades, keys)) {
+      doubtCascades(key);
     }
     List<Key> certain = new ArrayList<>(between);
     if (standard == Standard.PROVEN && !between.isEmpty()) {
@@ -168,7 +184,44 @@ final class TieSearch {
     return !hasEntity(key.table(), key.columns()) && !isDrawn && changesRows(key.table());
   }
 
-  /** For a foreign key of which deliveries write one table, and may cascade to the other. */
+  /** For a key that does not tie by itself. */
+  private void doubtCascades(Key key) throws SQLException {
+    if (meetsCascade(key)) {
+      doubts.add("a cascade may change the rows that %s looks at".formatted(Ties.described(key)));
+    }
+    Name parent = key.parent();
+    if (parent != null && key.cascades() && getsNewValues(parent, key.parentColumns())) {
+      doubts.add("a cascade may give new values to %s".formatted(key.table().name()));
+    }
+    if (parent == null
+        && getsNewValues(key.table(), key.columns())
+        && !catalogue.showsAllKeys(connection)) {
+      doubts.add("%s may cascade to a table that cannot be seen".formatted(Ties.described(key)));
+    }
+  }
+
+  /** Whether a delivery may change one of those columns in a row that is there. */
+  private boolean getsNewValues(Name table, List<String> columns) throws SQLException {
+    Use use = uses.get(table);
+    for (String column : columns) {
+      if (use != null
+          && !use.onlyInserts()
+          && use.writes.stream().anyMatch(it -> it.mayGive(column))
+          && !hasEntity(table, column, Set.of())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A table that cannot be seen may have a cascade from any other. */
+  private boolean mayBeUnseenChild(Name table) throws SQLException {
+    return hasMappedTable
+        && tablesNamed(table, "").isEmpty()
+        && !catalogue.showsAllKeys(connection);
+  }
+
+  /** For a foreign key of which deliveries write one table or neither, and cascade to the rest. */
   private boolean meetsCascade(Key key) throws SQLException {
     Name parent = key.parent();
     if (parent == null || !leadsOutside(key)) {
@@ -206,7 +259,7 @@ final class TieSearch {
     if (use != null) {
       return use.writes.stream().allMatch(it -> it.entityColumns().contains(column));
     }
-    if (path.contains(name)) {
+    if (path.contains(name) || mayBeUnseenChild(name)) {
       return false;
     }
     Set<Name> longer = Sets.union(path, Set.of(name));
@@ -235,7 +288,7 @@ final class TieSearch {
 
   private boolean changesRows(Name table, Set<Name> met) throws SQLException {
     Use use = uses.get(table);
-    if (use != null && !use.onlyInserts()) {
+    if ((use != null && !use.onlyInserts()) || mayBeUnseenChild(table)) {
       return true;
     }
     for (Key key : cascadesTo(table)) {
@@ -285,6 +338,11 @@ final class TieSearch {
   private void followCalls(Name program, List<Called> calls) throws SQLException {
     if (calls.isEmpty()) {
       return;
+    }
+    if (!program.schema().isEmpty() && catalogue.mayCallUnseen(connection, program)) {
+      doubts.add(
+          "%s has another account's rights, and may call code that cannot be seen"
+              .formatted(program.name()));
     }
     List<Name> names = calls.stream().map(Called::routine).distinct().toList();
     List<Routine> routines = catalogue.routines(connection, names, program.schema());
@@ -352,7 +410,9 @@ final class TieSearch {
     use.writes.add(written);
     writers.add(table.name());
     if (table.view().isPresent()) {
-      List<Name> behind = new SqlSketch(table.view().get(), Set.of()).sources();
+      SqlSketch query = new SqlSketch(table.view().get(), Set.of());
+      followCalls(table.name(), query.calls());
+      List<Name> behind = query.sources();
       if (behind.isEmpty()) {
         doubts.add("the tables behind %s are not known".formatted(table.name().name()));
       }
@@ -366,13 +426,16 @@ final class TieSearch {
       use.writes.add(altered);
       kept.retainAll(altered.entityColumns());
     }
+    if (!written.onlyInserts()) {
+      keys.addAll(keysTo(table));
+    }
     followEffects(table, kept, !written.onlyInserts());
   }
 
-  /** A cascade only frees keys, which {@link #changesRows} allows for. But it fires triggers. */
+  /** A cascade frees keys, which {@link #changesRows} allows for. It may also fire triggers. */
   private void followEffects(Table table, Set<String> entityColumns, boolean cascades)
       throws SQLException {
-    if (!followed.add(List.of(table.name(), entityColumns, cascades, isUnderHandler))) {
+    if (!followed.add(List.of(table, entityColumns, cascades, isUnderHandler))) {
       return;
     }
     outlines.putAll(table.outlines());
@@ -383,15 +446,32 @@ final class TieSearch {
     for (Routine program : table.programs()) {
       follow(program, words);
     }
-    for (Key key : table.keys()) {
-      if (cascades && key.cascades() && table.name().equals(key.parent())) {
+    for (Key key : cascades ? keysTo(table) : List.<Key>of()) {
+      if (key.cascades()) {
         boolean isOwn = entityColumns.containsAll(key.parentColumns());
         cascaded.add(key.table());
         for (Table child : tablesNamed(key.table(), "")) {
-          followEffects(child, isOwn ? Set.copyOf(key.columns()) : Set.of(), /* cascades= */ true);
+          keysBehindCascades.addAll(child.keys());
+          keysBehindCascades.addAll(keysTo(child));
+          followEffects(
+              catalogue.cascadesFireTriggers() ? child : child.withoutPrograms(),
+              isOwn ? Set.copyOf(key.columns()) : Set.of(),
+              /* cascades= */ true);
         }
       }
     }
+  }
+
+  private List<Key> keysTo(Table table) throws SQLException {
+    Name name = table.name();
+    List<Key> found = keysToTables.get(name);
+    if (found == null) {
+      found =
+          new ArrayList<>(fence.contains(name) ? List.of() : catalogue.keysTo(connection, name));
+      table.keys().stream().filter(key -> name.equals(key.parent())).forEach(found::add);
+      keysToTables.put(name, found);
+    }
+    return found;
   }
 
   private List<Table> tablesNamed(Name name, String home) throws SQLException {

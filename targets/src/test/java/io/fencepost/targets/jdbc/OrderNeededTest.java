@@ -250,8 +250,11 @@ class OrderNeededTest extends OnEachServer {
             new Schema(events(close, admit), beds, toBed),
             new Schema(events(close, COUNTING + "beds"), beds));
     Schema freed =
-        new Schema(MAPPED, beds, "ALTER TABLE beds ADD lender varchar(9) REFERENCES t (id)");
-    assertOrdered(true, Stream.concat(onBoth, server.either(Stream.of(freed), Stream.of())));
+        new Schema(
+            MAPPED,
+            beds,
+            "ALTER TABLE beds ADD lender varchar(9), ADD FOREIGN KEY (lender) REFERENCES t (id)");
+    assertOrdered(true, Stream.concat(onBoth, Stream.of(freed)));
     assertOrdered(
         false,
         Stream.of(
@@ -264,6 +267,24 @@ class OrderNeededTest extends OnEachServer {
                 events(close, admit),
                 beds,
                 "ALTER TABLE log ADD FOREIGN KEY (id) REFERENCES beds (ward)")));
+  }
+
+  @Test
+  void theKeysOfATableThatOnlyCascadesChangeCount() {
+    String child = "CREATE TABLE %s (n int PRIMARY KEY, ward varchar(9), bed int, %s)";
+    String withWard = "FOREIGN KEY (ward) REFERENCES t (id) ON DELETE CASCADE";
+    String beds = child.formatted("beds", withWard);
+    String loans = child.formatted("loans", withWard + ", FOREIGN KEY (bed) REFERENCES beds (n)");
+    String copy = "UNIQUE (bed), FOREIGN KEY (ward, bed) REFERENCES t (id, bed) ON UPDATE CASCADE";
+    assertOrderedUnlessDeclared(
+        Stream.of(
+            new Schema(MAPPED, beds, loans),
+            new Schema(
+                MAPPED, "ALTER TABLE t ADD UNIQUE (id, bed)", child.formatted("beds", copy))));
+    assertOrdered(false, Stream.of(new Schema(MAPPED, beds)));
+    assertOrdered(
+        server != Server.MARIADB,
+        Stream.of(new Schema(MAPPED, beds, trigger("beds", "DELETE FROM stays"))));
   }
 
   @Test

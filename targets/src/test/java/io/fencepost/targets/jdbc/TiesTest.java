@@ -22,7 +22,8 @@ class TiesTest extends OnEachServer {
   @Test
   void aMappedTableWithOnlyItsOwnKeyHasNone() {
     server.execute(
-        "CREATE TABLE stays (id int PRIMARY KEY, bed varchar(9), n serial, UNIQUE (n), UNIQUE (bed, id))");
+        "CREATE TABLE stays (id int PRIMARY KEY, bed varchar(9), n serial, UNIQUE (n), UNIQUE (%s, id))"
+            .formatted(server.either("bed", "n")));
     assertThat(found(MAPPED)).isEmpty();
   }
 
