@@ -1,6 +1,7 @@
 package io.fencepost.node.base;
 
 import com.google.common.io.MoreFiles;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -58,11 +59,11 @@ public final class BadSectors {
 
   /** For a small file that a node can do without. One that keeps failing counts as empty. */
   public static byte[] readOrNothing(Path file) throws IOException {
-    if (areMetBy(() -> readThrough(file), () -> true)) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    if (areMetBy(() -> bytes.write(Files.readAllBytes(file)), () -> true)) {
       LOG.warn("{} cannot be read, and counts as damaged", file);
-      return new byte[0];
     }
-    return Files.readAllBytes(file);
+    return bytes.toByteArray();
   }
 
   private static void readThrough(Path file) throws IOException {
