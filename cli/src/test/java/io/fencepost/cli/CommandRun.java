@@ -70,7 +70,7 @@ public record CommandRun(int exitCode, String out, String err) {
     command.add("-XX:+UseSerialGC");
     // As in the launcher, a command that is soon over does without the optimizing compiler.
     if (arguments.length == 0 || !LONG_RUNNING.contains(arguments[0].toString())) {
-      command.add("-XX:TieredStopAtLevel=1");
+      command.addAll(TestCluster.QUICK_START);
     }
     command.add(Main.class.getName());
     for (Object argument : arguments) {
