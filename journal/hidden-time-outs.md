@@ -17,7 +17,7 @@ It may swallow it, as `DELETE IGNORE` does ([YB12](bugs/YB6-procedure-skips-a-lo
 ## The rule
 
 1. The fences and mapped rows are locked as before, also without waiting. From the first write on, a transaction that may commit always waits (`WaitWatch`).
-2. Its answers, good or bad, count only if no statement took four fifths of that wait. Otherwise it is rolled back, and divided into eight.
+2. Its answers, good or bad, count only if no statement took four fifths of that wait, or the second after which PostgreSQL [reports a deadlock](bugs/MB5-handler-hides-a-deadlock.md). Otherwise it is rolled back, and divided into eight.
 3. A single update that raised doubt is *probed*: run without waiting, and rolled back (`Probes`). That shows its own time, and its wait is made longer than that. If it outlasts that wait too, it is locked.
 4. After a time-out behind a department's SQL, pieces are probed first. That finds the other locked rows without waiting, as before, but what passes is run again in earnest.
 

@@ -701,6 +701,8 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [LC5. One update could not delete a row and its children](LC5-one-update-cannot-delete-a-row-and-its-children.md)
 - [MB1 and MB3. The guard missed a row that came before the first part, and removals](MB1-guard-misses-a-row-that-came-before-the-first-part.md)
 - [MB2. An update of a table named `settlements` was not seen](MB2-update-of-a-table-named-settlements-is-not-seen.md)
+- [MB4 and MB5. A handler hid a deadlock](MB5-handler-hides-a-deadlock.md)
+- [MB6. The search for lax code missed an accent and a comment](MB6-lax-code-behind-an-accent.md)
 - [TA1. Old disks lost what no database had marked](TA1-old-disks-lose-what-no-database-has-marked.md)
 - [A department's statements took one commit for each update](notes-of-statements-miss-their-rows.md)
 - [A resync took a slow backlog for a refusal](resync-takes-a-backlog-for-a-refusal.md)

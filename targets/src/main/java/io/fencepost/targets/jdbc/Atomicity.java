@@ -33,6 +33,14 @@ interface Atomicity {
   /** Their transaction has ended without a rollback that {@link #hasLeftEffects} could judge. */
   default void interrupted(List<Write> writes) {}
 
+  /** Before any of the department's code writes. */
+  default void markTransaction(Connection connection) {}
+
+  /** Whether the transaction that was marked has ended without an error, and another has begun. */
+  default boolean hasEndedUnseen(Connection connection) throws SQLException {
+    return false;
+  }
+
   /** Fails if the transaction has written something that a crash could take from it. */
   default void requireBeforeCommit(Connection connection) throws SQLException {}
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -158,10 +159,17 @@ final class Attempt {
       throw new Sieve.Sifted(succession.sift(siftsOut.get()));
     }
     List<Write> passed = succession.passed();
+    if (!passed.isEmpty()) {
+      atomicity.markTransaction(connection);
+    }
     write(succession, rows);
     if (!passed.isEmpty()) {
       anticipateCommit(rows);
       lastCheck.ifPresent(check -> Sql.queue(connection, check));
+      if (atomicity.hasEndedUnseen(connection) && !showsNoRollback(connection, advanced)) {
+        throw new SQLException(
+            "The transaction was rolled back, as in a deadlock, and a handler hid that.", "40001");
+      }
     }
     tokens.note(connection, rows.finish(passed));
     events.finish(connection);
@@ -186,6 +194,21 @@ final class Attempt {
     repeatGuard.unanswered().answered(begun);
     inDoubt = false;
     return answers;
+  }
+
+  /**
+   * A procedure's own COMMIT ends the transaction too, and what has followed that must not be
+   * dropped. The tokens tell the two apart, if the first was advanced before any procedure ran.
+   */
+  private boolean showsNoRollback(Connection connection, Map<String, Long> advanced)
+      throws SQLException {
+    Write first = begun.get(0);
+    return first.getToken() > tokenBefore(first)
+        && !(tokens.areWithValues() && Succession.isDeletion(first))
+        && strategy
+            .read(connection, List.copyOf(advanced.keySet()), /* withValues= */ false)
+            .stream()
+            .allMatch(row -> Objects.equals(row.getToken(), advanced.get(row.getEntity())));
   }
 
   /** A table that keeps its history must not see two updates of one row in one transaction. */

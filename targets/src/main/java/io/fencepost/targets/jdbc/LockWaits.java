@@ -11,7 +11,7 @@ final class LockWaits {
 
   private static final long SLOWNESS_NANOS = 60_000_000_000L;
 
-  private final long doubtfulNanos;
+  private final Dialect dialect;
   private volatile long timedOutNanos = System.nanoTime() - NO_WAITING_NANOS;
   private volatile long behindCodeNanos = timedOutNanos;
   private volatile long slowUntilNanos = System.nanoTime();
@@ -21,7 +21,7 @@ final class LockWaits {
   private volatile boolean hasCommittedSince;
 
   LockWaits(Dialect dialect) {
-    doubtfulNanos = WaitWatch.doubtfulNanos(dialect);
+    this.dialect = dialect;
   }
 
   boolean shouldWait() {
@@ -51,7 +51,10 @@ final class LockWaits {
 
   /** A write takes this long by itself. It may vary by half. */
   void allowFor(long nanos) {
-    int needed = (int) (nanos * 3 / 2 / doubtfulNanos) + 1;
+    int needed = 1;
+    while (WaitWatch.doubtfulNanos(dialect, needed) <= nanos * 3 / 2) {
+      needed++;
+    }
     if (needed >= waitsOfOneWrite()) {
       waitsOfSlow = needed;
       slowUntilNanos = System.nanoTime() + SLOWNESS_NANOS;
@@ -61,7 +64,7 @@ final class LockWaits {
   /** Takes the time of its longest statement. */
   void committed(long nanos) {
     hasCommittedSince = true;
-    if (nanos >= doubtfulNanos) {
+    if (nanos >= WaitWatch.doubtfulNanos(dialect, 1)) {
       slowUntilNanos = System.nanoTime() + SLOWNESS_NANOS;
     }
   }

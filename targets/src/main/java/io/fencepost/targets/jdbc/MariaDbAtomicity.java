@@ -24,6 +24,8 @@ import java.util.regex.Pattern;
  */
 final class MariaDbAtomicity implements Atomicity {
   private static final int INCOMPLETE_ROLLBACK = 1196;
+  private static final int NO_SUCH_SAVEPOINT = 1305;
+  private static final String MARK = "SAVEPOINT fencepost_whole";
 
   /** Other statements write only the table that {@link MariaDbEngines} finds. */
   private static final Pattern MAY_WRITE_A_JOIN =
@@ -104,6 +106,26 @@ final class MariaDbAtomicity implements Atomicity {
     String fault = Transactions.of(connection).once(this, String.class, () -> "");
     if (!fault.isEmpty()) {
       throw new SQLException(fault);
+    }
+  }
+
+  @Override
+  public void markTransaction(Connection connection) {
+    Sql.queue(connection, Step.of(MARK));
+  }
+
+  /** A deadlock rolls the whole transaction back, and a handler can swallow its error. */
+  @Override
+  public boolean hasEndedUnseen(Connection connection) throws SQLException {
+    try {
+      Sql.await(connection, List.of(Step.of("RELEASE " + MARK)));
+      return false;
+    } catch (SQLException failure) {
+      if (failure.getErrorCode() != NO_SUCH_SAVEPOINT) {
+        throw failure;
+      }
+      Sql.flush(connection); // It fails again if the error was an earlier statement's.
+      return true;
     }
   }
 

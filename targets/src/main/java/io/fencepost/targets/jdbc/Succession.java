@@ -184,7 +184,7 @@ final class Succession {
     }
   }
 
-  private static boolean isDeletion(Write write) {
+  static boolean isDeletion(Write write) {
     return write.getValue().isEmpty() && write.getKind() != Write.Kind.TOKEN_ONLY;
   }
 

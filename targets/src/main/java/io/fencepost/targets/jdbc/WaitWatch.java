@@ -20,6 +20,9 @@ final class WaitWatch {
     }
   }
 
+  /** PostgreSQL reports a deadlock after a second, before a wait ends. A handler may hide it. */
+  private static final long BELOW_DEADLOCK_NANOS = 990_000_000;
+
   private final Dialect dialect;
   private final int waitsBefore;
   private final int waits;
@@ -32,9 +35,10 @@ final class WaitWatch {
     this.waits = waits;
   }
 
-  /** A little less than one wait, since a server's clock is coarse. */
-  static long doubtfulNanos(Dialect dialect) {
-    return dialect.lockWaitNanos() * 4 / 5;
+  /** A little less than so many waits, since a server's clock is coarse. */
+  static long doubtfulNanos(Dialect dialect, int waits) {
+    long nanos = waits * (dialect.lockWaitNanos() * 4 / 5);
+    return waits == 1 ? Math.min(nanos, BELOW_DEADLOCK_NANOS) : nanos;
   }
 
   void begin(Connection connection) throws SQLException {
@@ -59,7 +63,7 @@ final class WaitWatch {
   }
 
   boolean hasDoubt() {
-    return hasBegun() && longestNanos() >= waits * doubtfulNanos(dialect);
+    return hasBegun() && longestNanos() >= doubtfulNanos(dialect, waits);
   }
 
   void requireNoDoubt() throws Doubted {

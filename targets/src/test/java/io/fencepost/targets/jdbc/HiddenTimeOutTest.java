@@ -87,6 +87,22 @@ class HiddenTimeOutTest extends OnEachServer {
     assertThat(server.query("SELECT cents FROM accounts WHERE id = 1")).containsExactly("1");
   }
 
+  /** A sequence counts the runs, since no rollback takes it back. */
+  @Test
+  void aRunThatHasHiddenADeadlockIsNotCommitted() {
+    server.execute("CREATE SEQUENCE runs");
+    createCharge(
+        true,
+        server.either(
+            "IF who = 2 AND nextval('runs') = 1 THEN PERFORM pg_sleep(1); RAISE deadlock_detected; END IF;",
+            "IF who = 2 AND nextval(runs) = 1 THEN ROLLBACK; SIGNAL SQLSTATE '40001'; END IF;"));
+    Target target = connect(CALL);
+    offer(target, write("3", 1, 0));
+
+    offerUntilLeft(0, target, new ArrayList<>(List.of(write("2", 1, 0))));
+    assertThat(server.query("SELECT cents FROM accounts WHERE id = 2")).containsExactly("1");
+  }
+
   /** As a courier does, it takes out what has arrived, and puts what has failed behind the rest. */
   private static void offerUntilLeft(int left, Target target, List<Write> pending) {
     await()
