@@ -1,9 +1,11 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.text.Normalizer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,12 +74,22 @@ final class MariaDbCatalogue {
     }
 
     private boolean hasWord(String word) {
-      String wanted = word.toLowerCase(Locale.ROOT);
-      String all = text.toLowerCase(Locale.ROOT);
+      String wanted = folded(word);
+      String all = folded(text);
       return all.contains(wanted)
           && Pattern.compile("(?<![\\w$])" + Pattern.quote(wanted) + "(?![\\w$])")
               .matcher(all)
               .find();
+    }
+
+    /** The server finds a routine whatever the case and the accents of its name. */
+    private static String folded(String text) {
+      String lower = text.toLowerCase(Locale.ROOT);
+      return CharMatcher.ascii().matchesAllOf(lower)
+          ? lower
+          : Normalizer.normalize(lower, Normalizer.Form.NFD)
+              .replaceAll("\\p{M}", "")
+              .replace('ß', 's');
     }
   }
 

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 final class MariaDbCuts {
   /** The ways around a strict mode. A string or a comment counts too. A DELETE stores nothing. */
   private static final Pattern LAX_WORD =
-      Pattern.compile("(?i)\\b(?:(?<!\\bDELETE\\s)IGNORE|JSON_TABLE|EXECUTE|sql_mode)\\b");
+      Pattern.compile("(?i)\\b(?:(?<!\\bDELETE )IGNORE|JSON_TABLE|EXECUTE|sql_mode)\\b");
 
   /**
    * Even a strict mode only warns of what goes into a user variable, or into the cursor of a loop.

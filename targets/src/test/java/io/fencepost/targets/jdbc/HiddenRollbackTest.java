@@ -23,7 +23,8 @@ class HiddenRollbackTest extends OnEachServer {
   @CsvSource({"true, 1, 2", "true, 2, 2", "false, 2, 2", "false, 4, 2", "false, 1, ''"})
   void aBatchThatWasRolledBackUnseenIsRunAgain(boolean isOwn, int cents, String part) {
     Target target =
-        charging(isOwn, "IF n = " + cents + " THEN IF nextval(runs) = 1 THEN ROLLBACK; END IF; END IF");
+        charging(
+            isOwn, "IF n = " + cents + " THEN IF nextval(runs) = 1 THEN ROLLBACK; END IF; END IF");
     offer(target, withPart("a", 1, 0, "1"));
 
     assertThat(
