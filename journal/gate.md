@@ -11,7 +11,7 @@ The change that deletes JRaft was on the branch `switch`, which this repository 
 | Torture, five fresh seeds in each mode | **Met, weakly.** [Three of 35 runs failed](engine-torture.md), and each mode ended with five clean ones. They span four commits, and ten checked under 1,000 updates |
 | Every case that was gone | **Met but for N310 and Z3,** as told below |
 | All tests of real processes | **Not shown.** Nearly every class has passed once, but not on one commit. On the branch, all modules but `cli` passed. That was stopped after 11 classes, of which one had failed |
-| The promise check | **Not met.** See [its record](../docs/promise-check.md) |
+| The promise check | **Not met.** See [its record](promise-check-with-two-engines.md) |
 | A better p99 than JRaft's, in turn | **Not met.** The cold start is mended, but [the two are level](../docs/performance.md) |
 
 ## Why we did not switch anyway
