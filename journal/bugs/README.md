@@ -399,7 +399,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [JB4. A trigger changed the ready-made table's value unnoticed](JB4-trigger-changes-the-value-of-the-ready-made-table.md)
 - [JO1. Commands give up on a slow cluster](JO1-commands-give-up-on-slow-disks.md)
 - [JO8, JO17. Two leads about repairs (open)](JO8-leads-about-repairs.md)
-- [ff --git a/targets/src/main/java/io/fencepost/targets/jdbc/Attempt.java b/targets/src/main/java/io/fencepost/targets/jdbc/Attempt.java](N442-digests.patch)
+- [ff --git a/targets/src/main/java/io/fencepost/targets/jdbc/delivery/Attempt.java b/targets/src/main/java/io/fencepost/targets/jdbc/delivery/Attempt.java](N442-digests.patch)
 - [OP2. A new column passed for a renamed one](OP2-update-erases-a-column-that-looks-renamed.md)
 - [OP3. A resync leaves a new table unfilled](OP3-resync-leaves-a-new-table-unfilled.md)
 - [OP4. A resync skips `restore` behind an event](OP4-resync-skips-restore-behind-an-event.md)

@@ -1,5 +1,17 @@
 package io.fencepost.cli;
 
+import io.fencepost.cli.cluster.BackupCommand;
+import io.fencepost.cli.cluster.InitCommand;
+import io.fencepost.cli.cluster.NodesCommand;
+import io.fencepost.cli.cluster.ShardsCommand;
+import io.fencepost.cli.cluster.StatusCommand;
+import io.fencepost.cli.database.DatabaseCommand;
+import io.fencepost.cli.database.ImportCommand;
+import io.fencepost.cli.entity.EditCommand;
+import io.fencepost.cli.entity.GetCommand;
+import io.fencepost.cli.entity.PatchCommand;
+import io.fencepost.cli.lab.LabCommands;
+import io.fencepost.cli.text.TextTable;
 import io.fencepost.client.UnknownOutcomeException;
 import io.fencepost.node.base.Build;
 import java.io.IOException;
@@ -48,7 +60,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     })
 public final class Main {
   /** A script may retry after any other failure of a write, but not blindly after this one. */
-  static final int OUTCOME_UNKNOWN = 3;
+  public static final int OUTCOME_UNKNOWN = 3;
 
   /** The command did its work, but what it printed was lost. The number is that of sysexits.h. */
   private static final int OUTPUT_LOST = 74;
@@ -80,7 +92,7 @@ public final class Main {
 
   public static CommandLine commandLine() {
     CommandLine line = new CommandLine(new Main());
-    if (Main.class.getResource("LabCommands.class") != null) {
+    if (Main.class.getResource("lab/LabCommands.class") != null) {
       LabCommands.all().forEach(line::addSubcommand);
     }
     return line.setCaseInsensitiveEnumValuesAllowed(true)

@@ -1,6 +1,7 @@
 package io.fencepost.cli;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.cli.entity.RecordJson;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.tls.Tls;

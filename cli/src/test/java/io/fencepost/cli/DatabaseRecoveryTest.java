@@ -4,6 +4,7 @@ import static io.fencepost.cli.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.cli.cluster.StatusText;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.FenceStamp;

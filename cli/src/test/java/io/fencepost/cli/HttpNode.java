@@ -13,13 +13,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 
 /** One node's HTTP API, as a plain client sees it. */
-record HttpNode(ClusterProcess node) {
+public record HttpNode(ClusterProcess node) {
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  record Answer(HttpResponse<String> response, JsonNode json) {
-    int status() {
+  public record Answer(HttpResponse<String> response, JsonNode json) {
+    public int status() {
       return response.statusCode();
     }
 
@@ -27,12 +27,12 @@ record HttpNode(ClusterProcess node) {
       return response.headers().firstValue(name).orElse("");
     }
 
-    JsonNode ok() {
+    public JsonNode ok() {
       assertThat(status()).as(response.body()).isEqualTo(200);
       return json;
     }
 
-    void assertRefused(int status, String code) {
+    public void assertRefused(int status, String code) {
       assertThat(status()).as(response.body()).isEqualTo(status);
       assertThat(header("content-type")).isEqualTo("application/problem+json");
       assertThat(json.path("code").asText()).isEqualTo(code);
@@ -41,7 +41,7 @@ record HttpNode(ClusterProcess node) {
     }
   }
 
-  Answer get(String key) {
+  public Answer get(String key) {
     return send("GET", "/v1/entities/" + key, "");
   }
 
@@ -62,7 +62,7 @@ record HttpNode(ClusterProcess node) {
         "PATCH", "/v1/entities/" + key, "{\"parts\": {\"records\": [" + operation + "]}}", headers);
   }
 
-  Answer increment(String key, String... headers) {
+  public Answer increment(String key, String... headers) {
     return patch(key, "{\"op\": \"increment\", \"path\": \"/n\", \"value\": 1}", headers);
   }
 
@@ -78,7 +78,7 @@ record HttpNode(ClusterProcess node) {
   }
 
   /** With the content type that {@code curl -d} sends. */
-  Answer send(String method, String path, String body, String... headers) {
+  public Answer send(String method, String path, String body, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(node.url() + path))
             .timeout(TestCluster.PATIENCE)

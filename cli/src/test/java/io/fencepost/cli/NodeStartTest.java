@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ObjectArrays;
+import io.fencepost.cli.calls.NodeLinks;
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.protocol.Charter;

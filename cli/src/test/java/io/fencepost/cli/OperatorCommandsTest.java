@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.cli.cluster.StatusText;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.node.status.ClusterStatus;
 import java.io.IOException;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fencepost.cli.cluster.StatusText;
 import io.fencepost.client.Fencepost;
 import io.fencepost.client.Patch;
 import io.fencepost.harness.cluster.LocalCluster;

@@ -5,6 +5,7 @@ import static io.fencepost.cli.TestCluster.patients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencepost.cli.calls.NodeLinks;
 import io.fencepost.core.state.Formats;
 import io.fencepost.harness.audit.Writers;
 import io.fencepost.harness.cluster.LocalCluster;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fencepost.cli.database.ImportProgress;
+import io.fencepost.cli.entity.RecordJson;
 import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.UnfitRow;
 import java.io.ByteArrayOutputStream;

@@ -9,7 +9,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.routing.Router;
-import io.fencepost.node.shard.OverrideSurvey;
 import io.fencepost.protocol.AdminGrpc;
 import io.fencepost.protocol.BeginHistoryRequest;
 import io.fencepost.protocol.BeginHistoryResponse;

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * <p>They keep a common beat, but fall out of step when they are busy. A fixed wait would then make
  * a call for each shard, just when processors are short. Any thread may use it.
  */
-final class Gathering implements Executor {
+public final class Gathering implements Executor {
   private static final long LEAST_NANOS = 2_000_000;
 
   /** The slowest shard takes about this many times as long as the usual one. */

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * What an election needs of a shard's lineage before the log is replayed: the history, and which
  * databases have had a mark, are paused, or are silent.
  */
-final class LineageFile {
+public final class LineageFile {
   private static final Logger LOG = LoggerFactory.getLogger(LineageFile.class);
 
   private final Path file;
@@ -34,14 +34,14 @@ final class LineageFile {
   private final Object writing = new Object();
   private volatile LineageImage known;
 
-  LineageFile(Path file, Executor disk) {
+  public LineageFile(Path file, Executor disk) {
     this.file = file;
     this.disk = disk;
     known = read(file).orElse(LineageImage.getDefaultInstance());
   }
 
   /** It lacks a checksum if the file was damaged, or is of an early format. Any thread may ask. */
-  LineageImage known() {
+  public LineageImage known() {
     return known;
   }
 
@@ -50,7 +50,7 @@ final class LineageFile {
    *
    * @param skipped whether it is a snapshot's, so that the file may have missed changes before it
    */
-  void take(LineageImage outline, boolean skipped) {
+  public void take(LineageImage outline, boolean skipped) {
     Set<Integer> marked = new TreeSet<>(known.getMarkedList());
     marked.addAll(outline.getMarkedList());
     LineageImage later = Witnesses.BY_AGE.compare(outline, known) < 0 ? known : outline;

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  * Keeps counting up some entities, each from a thread of its own that repeats a write until it is
  * saved. So every answer must be one more than the last: no write is lost, and none counts twice.
  */
-final class Counters implements AutoCloseable {
+public final class Counters implements AutoCloseable {
   private static final int ENTITIES = 24;
   private static final int WRITES_BETWEEN_STEPS = 20;
   private static final ByteString INCREMENT =
@@ -37,7 +37,7 @@ final class Counters implements AutoCloseable {
   private static final ByteString BEGIN =
       ByteString.copyFromUtf8("[{\"op\": \"add\", \"path\": \"\", \"value\": {\"count\":1}}]");
 
-  record Answer(CompletableFuture<Response> response) implements Caller {
+  public record Answer(CompletableFuture<Response> response) implements Caller {
     @Override
     public void answer(Response given) {
       response.complete(given);
@@ -103,7 +103,7 @@ final class Counters implements AutoCloseable {
     Uninterruptibles.awaitTerminationUninterruptibly(threads);
   }
 
-  static Request write(String entity, int number) {
+  public static Request write(String entity, int number) {
     Part part =
         Part.newBuilder()
             .setDatabase(LocalShards.DATABASE)

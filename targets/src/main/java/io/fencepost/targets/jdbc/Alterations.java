@@ -12,8 +12,8 @@ import java.util.function.BooleanSupplier;
  * Lets Fencepost's own tables follow a change to the department's. If that fails, as for want of a
  * right, only what needs it is to fail, and {@link Checkup} names the statements.
  */
-final class Alterations {
-  static final String AWAITED =
+public final class Alterations {
+  public static final String AWAITED =
       "Its key does not fit the table of deleted keys, which has yet to follow the key column. See `fencepost database check`.";
 
   /** One that fails may have held its table for long, or kept a batch waiting for it. */
@@ -36,7 +36,7 @@ final class Alterations {
   /**
    * Whether it is a deletion with a value that did not fit, while a table has yet to be altered.
    */
-  static boolean mayMend(
+  public static boolean mayMend(
       Connection connection, WriteStrategy strategy, Write write, SQLException refusal)
       throws SQLException {
     if (!write.getValue().isEmpty()

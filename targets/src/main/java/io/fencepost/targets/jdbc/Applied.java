@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.values.RowDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param row as it was read back. Null if an update was given up while that was not known
  * @param deletedFrom the {@link RowDigest#table} that a write left without the row, or else 0
  */
-record Applied(long token, long dataToken, @Nullable RowDigest row, int deletedFrom) {
-  static final String COLUMN = "applied";
+public record Applied(long token, long dataToken, @Nullable RowDigest row, int deletedFrom) {
+  public static final String COLUMN = "applied";
 
   private static final String DELETED = "deleted";
   private static final String UNKNOWN = "unknown";
@@ -44,11 +45,11 @@ record Applied(long token, long dataToken, @Nullable RowDigest row, int deletedF
     }
   }
 
-  boolean isGivenUp() {
+  public boolean isGivenUp() {
     return dataToken != token;
   }
 
-  String text() {
+  public String text() {
     return token
         + " "
         + dataToken
@@ -65,7 +66,7 @@ record Applied(long token, long dataToken, @Nullable RowDigest row, int deletedF
   }
 
   /** As {@link FenceTable#update} takes it, for a row that holds that token. */
-  Write asWrite(String entity, long heldToken) {
+  public Write asWrite(String entity, long heldToken) {
     return Write.newBuilder()
         .setEntity(entity)
         .setToken(token)

@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
+import io.fencepost.targets.jdbc.values.RowDigest;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
  *
  * @param isFence whether that is the fence itself, and not a table beside it
  */
-record AppliedTable(FenceTable table, boolean isFence) {
+public record AppliedTable(FenceTable table, boolean isFence) {
   /** The statements that an earlier version's tables need first. None, if they are ready. */
   List<String> migration(Connection connection) throws SQLException {
     if (!isFence && !table.isReadable(connection)) {

@@ -1,6 +1,8 @@
 package io.fencepost.targets.jdbc;
 
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.session.Session;
+import io.fencepost.targets.jdbc.session.Transactions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -9,7 +11,7 @@ import java.util.List;
  * Sees to it that whatever a delivery writes, also through procedures, triggers and views, commits
  * and rolls back with the fence. A database's threads share it.
  */
-interface Atomicity {
+public interface Atomicity {
   String HALF_DONE =
       "Its transaction failed after writing a table without transactions, so it may have taken effect. Make every table that it writes InnoDB, temporary ones too. Then give it up if its effect is there, and otherwise retry it.";
 

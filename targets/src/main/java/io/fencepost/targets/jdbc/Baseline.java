@@ -2,7 +2,8 @@ package io.fencepost.targets.jdbc;
 
 import com.google.common.collect.Iterables;
 import io.fencepost.protocol.HeldRow;
-import io.fencepost.targets.jdbc.RowDigest.Cell;
+import io.fencepost.targets.jdbc.values.RowDigest;
+import io.fencepost.targets.jdbc.values.RowDigest.Cell;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expected has the columns of {@code found}, if both are rows
  */
-record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
+public record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
   /** A row as it is now. */
-  interface Seen {
+  public interface Seen {
     RowDigest digest();
 
     /** The columns that had the field of the one in that place, as a {@link Cell} names them. */
@@ -43,7 +44,7 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
    * @param beganEmpty whether the mapping has moved to a table that was empty. That lacks each row
    *     until it is written there
    */
-  static Baseline of(
+  public static Baseline of(
       Seen row, @Nullable RowDigest applied, @Nullable RowDigest part, boolean beganEmpty) {
     RowDigest found = row.digest();
     RowDigest witness = applied != null ? applied : part;
@@ -67,19 +68,19 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
   }
 
   /** Whether someone else has deleted the row, or inserted it. */
-  boolean differsInPresence() {
+  public boolean differsInPresence() {
     return found.hasRow() != expected.hasRow();
   }
 
   /** The places of the columns that someone else has changed in a row that should be there. */
-  List<Integer> changedColumns() {
+  public List<Integer> changedColumns() {
     return IntStream.range(0, differsInPresence() ? 0 : found.cells().size())
         .filter(place -> found.valueAt(place) != expected.valueAt(place))
         .boxed()
         .toList();
   }
 
-  HeldRow.Since since() {
+  public HeldRow.Since since() {
     if (differsInPresence() || !changedColumns().isEmpty()) {
       return HeldRow.Since.CHANGED;
     }
@@ -87,13 +88,13 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
   }
 
   /** What a digest says of each column of one row. */
-  static final class Notes {
+  public static final class Notes {
     private final Seen row;
     private final RowDigest found;
     private final RowDigest applied;
     private final Map<Integer, Integer> places = new HashMap<>();
 
-    Notes(Seen row, RowDigest found, RowDigest applied) {
+    public Notes(Seen row, RowDigest found, RowDigest applied) {
       this.row = row;
       this.found = found;
       this.applied = applied;
@@ -103,7 +104,7 @@ record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
     }
 
     /** Of the column in that place, under its present or a former name. */
-    List<Cell> on(int place) {
+    public List<Cell> on(int place) {
       Set<Integer> named = new TreeSet<>();
       for (int column :
           Iterables.concat(List.of(found.cells().get(place).column()), row.formerColumns(place))) {

@@ -3,6 +3,8 @@ package io.fencepost.targets.jdbc;
 import io.fencepost.protocol.Finding;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.Usage;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
+import io.fencepost.targets.jdbc.ties.KnownTies;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -1,6 +1,11 @@
 package io.fencepost.targets.jdbc;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.targets.jdbc.mariadb.Enumeration;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
+import io.fencepost.targets.jdbc.session.Session;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Step;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
@@ -9,7 +14,7 @@ import java.util.List;
 import java.util.Properties;
 
 /** All that differs between one kind of server and another. */
-interface Dialect {
+public interface Dialect {
   /** How long a transaction may wait for its node before the server ends it. */
   int IDLE_SECONDS = 2;
 

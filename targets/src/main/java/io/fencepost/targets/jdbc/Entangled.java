@@ -6,11 +6,11 @@ import java.sql.SQLException;
  * A transaction's updates have met in a way in which they would not have, one after another. It is
  * the fault of none of them, so they are rolled back and run further apart.
  */
-final class Entangled extends SQLException {
+public final class Entangled extends SQLException {
   private static final long serialVersionUID = 1;
 
   /** What they must not share. */
-  enum By {
+  public enum By {
     /** Something else wrote the table during a statement that several shared. */
     STATEMENT,
     /** One has changed the row by which a later one had been judged. */
@@ -23,12 +23,12 @@ final class Entangled extends SQLException {
 
   private final By by;
 
-  Entangled(By by) {
+  public Entangled(By by) {
     super("The updates of one transaction affect each other.");
     this.by = by;
   }
 
-  By by() {
+  public By by() {
     return by;
   }
 }

@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** The statement that a database runs for each type of event. Its threads share it. */
-final class EventStatements {
+public final class EventStatements {
   private static final String NO_STATEMENT =
       "The options have no statement for events of the type '%s'. Add it with `fencepost database set`, and then retry the update.";
 
@@ -25,7 +26,7 @@ final class EventStatements {
   }
 
   /** As {@link WriteStrategy#writing}, for a database that has these events too. */
-  List<String> writingBeside(WriteStrategy strategy) {
+  public List<String> writingBeside(WriteStrategy strategy) {
     List<String> sql = new ArrayList<>(strategy.writing());
     byType.values().forEach(statement -> sql.add(statement.sql()));
     return sql;
@@ -38,7 +39,7 @@ final class EventStatements {
   }
 
   /** Queues the events of a write that has passed the fence, in their order. */
-  void run(Connection connection, Write write) throws SQLException {
+  public void run(Connection connection, Write write) throws SQLException {
     List<StatementRunner.Run> runs = new ArrayList<>();
     for (QueuedEvent event : write.getEventsList()) {
       Write own = asWrite(event, write);
@@ -49,7 +50,7 @@ final class EventStatements {
     runner.run(connection, runs);
   }
 
-  void finish(Connection connection) throws SQLException {
+  public void finish(Connection connection) throws SQLException {
     runner.finish(connection);
   }
 

@@ -1,7 +1,7 @@
 package io.fencepost.targets.jdbc;
 
 /** What a failure means. Only what is known to be about the data may park a chain. */
-enum FailureKind {
+public enum FailureKind {
   /** The database will not take one of the writes. */
   REJECTION,
   /** A rejection, unless a rival has just made an entity's first row. */

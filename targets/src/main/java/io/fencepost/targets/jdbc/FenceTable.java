@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The table of each entity's token. In the default way of writing it keeps the value too. What
  * writes to it is only {@linkplain Sql#queue queued}, and fails later.
  */
-interface FenceTable {
+public interface FenceTable {
   /** No more of a value is fetched. It is then too large for a part, and so matches none. */
   int MAX_VALUE_CHARS = Limits.MAX_PART_BYTES + 1;
 

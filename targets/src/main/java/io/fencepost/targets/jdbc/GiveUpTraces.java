@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * <p>So does each run of updates that a repair passes over. A run may be long, so it is cut into
  * aligned blocks of tokens whose sizes are powers of two, and each block leaves one trace.
  */
-final class GiveUpTraces {
+public final class GiveUpTraces {
   /** They are few, and a backup may be old. */
   private static final int HOURS = 5 * 366 * 24;
 
@@ -82,7 +82,7 @@ final class GiveUpTraces {
   }
 
   /** The places of the writes that another may have offered, and whose tokens the fence has. */
-  static List<Integer> repeatsAmong(List<Write> writes, List<Answer> answers) {
+  public static List<Integer> repeatsAmong(List<Write> writes, List<Answer> answers) {
     return IntStream.range(0, writes.size())
         .filter(i -> answers.get(i).getVerdict() == Answer.Verdict.STALE)
         .filter(i -> writes.get(i).getMayBeRepeat())
@@ -91,7 +91,7 @@ final class GiveUpTraces {
   }
 
   /** Amends the answers to repeats whose tokens came without their data. */
-  static void explain(
+  public static void explain(
       Connection connection, KeySlots traces, List<Write> writes, List<Answer> answers)
       throws SQLException {
     List<Integer> repeats = repeatsAmong(writes, answers);

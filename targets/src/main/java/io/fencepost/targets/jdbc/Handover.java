@@ -3,6 +3,7 @@ package io.fencepost.targets.jdbc;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.fencepost.targets.jdbc.session.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +11,9 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** Switches a session between Fencepost's settings and the department's, where those differ. */
-final class Handover {
+public final class Handover {
   /** What a statement runs under. */
-  enum Settings {
+  public enum Settings {
     OWN,
     /** The department's, but for those that a mapped table's values need on their way in. */
     FOR_TRIGGERS,
@@ -23,11 +24,11 @@ final class Handover {
 
   private final Map<Settings, String> statements;
 
-  Handover(Function<Settings, String> statement) {
+  public Handover(Function<Settings, String> statement) {
     statements = Maps.toMap(List.of(Settings.values()), statement::apply);
   }
 
-  String statementFor(Settings settings) {
+  public String statementFor(Settings settings) {
     return requireNonNull(statements.get(settings));
   }
 
@@ -38,7 +39,7 @@ final class Handover {
   }
 
   /** Gives each step its settings, and ends with Fencepost's own. */
-  List<Step> around(List<Step> steps) {
+  public List<Step> around(List<Step> steps) {
     List<Step> all = new ArrayList<>();
     Settings present = Settings.OWN;
     for (Step step : steps) {

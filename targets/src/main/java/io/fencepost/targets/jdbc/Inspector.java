@@ -1,12 +1,13 @@
 package io.fencepost.targets.jdbc;
 
 import io.fencepost.protocol.Finding;
+import io.fencepost.targets.jdbc.ties.KeyCatalogue;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 
 /** What {@link Checkup} asks a server. Names are quoted, and the caller rolls back afterwards. */
-interface Inspector {
+public interface Inspector {
   /** Fails if the statement is malformed or the user lacks a right for it. It changes no data. */
   void vet(Connection connection, String sql) throws SQLException;
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import io.fencepost.targets.jdbc.values.Bytes;
+import io.fencepost.targets.jdbc.values.Column;
 import java.math.BigInteger;
 import java.sql.SQLException;
 import java.util.List;
@@ -17,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxLength of text or bytes; 0 or less if there is none
  */
-record KeyColumn(String prefix, Kind kind, int maxLength) {
-  enum Kind {
+public record KeyColumn(String prefix, Kind kind, int maxLength) {
+  public enum Kind {
     INTEGER,
     /** A whole number that may take all 64 bits. */
     UNSIGNED,
@@ -33,7 +35,7 @@ record KeyColumn(String prefix, Kind kind, int maxLength) {
   private static final Pattern INTEGER = Pattern.compile("0|-?[1-9][0-9]{0,19}");
   private static final Pattern UUID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
-  static SQLException refusal(String column, String type) {
+  public static SQLException refusal(String column, String type) {
     return Column.refusal(
         column,
         "a key column cannot be of type %s. Name one of whole numbers, UUIDs or VARCHAR."
@@ -64,7 +66,7 @@ record KeyColumn(String prefix, Kind kind, int maxLength) {
   }
 
   /** Takes a key as the server prints it, perhaps with zeros in front or spaces behind. */
-  String spell(String printed) {
+  public String spell(String printed) {
     return switch (kind) {
       case INTEGER, UNSIGNED -> new BigInteger(printed).toString();
       case PADDED -> CharMatcher.is(' ').trimTrailingFrom(printed);
@@ -72,12 +74,12 @@ record KeyColumn(String prefix, Kind kind, int maxLength) {
     };
   }
 
-  static String spell(byte[] key) {
+  public static String spell(byte[] key) {
     String text = new String(key, UTF_8);
     return Utf8.isWellFormed(key) && !Bytes.areSpelled(text) ? text : Bytes.spell(key);
   }
 
-  static byte[] bytesOf(String key) {
+  public static byte[] bytesOf(String key) {
     return Bytes.areSpelled(key) ? Bytes.parse(key) : key.getBytes(UTF_8);
   }
 

@@ -5,6 +5,8 @@ import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.KeyTrace;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.KeyAges;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Step;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ import java.util.stream.Stream;
  *
  * <p>A slot can also keep a <i>digit</i>, as an hour after the year 2089.
  */
-final class KeySlots {
+public final class KeySlots {
   /**
    * What differs between servers.
    *
@@ -34,7 +36,7 @@ final class KeySlots {
    * @param offered the value that was to be inserted into the column {@code %s}
    * @param hour the server's, since 1970
    */
-  record Words(String onDuplicate, String offered, String hour) {}
+  public record Words(String onDuplicate, String offered, String hour) {}
 
   /**
    * @param isAge whether the hour counts from now
@@ -43,7 +45,7 @@ final class KeySlots {
 
   static final int FIRST_SLOT = 1 << 30;
   static final int HOUR_BITS = 21;
-  static final int DIGIT_BITS = HOUR_BITS - 1;
+  public static final int DIGIT_BITS = HOUR_BITS - 1;
   private static final long HOUR_OF_DIGIT_0 = 1 << DIGIT_BITS;
 
   /** It holds the hour since which all keys are kept. */
@@ -87,7 +89,7 @@ final class KeySlots {
    *
    * @param digits by their hashes
    */
-  void note(Connection connection, List<Write> applied, Map<Long, Integer> digits)
+  public void note(Connection connection, List<Write> applied, Map<Long, Integer> digits)
       throws SQLException {
     List<Offer> left = new ArrayList<>();
     Stream.concat(
@@ -136,7 +138,7 @@ final class KeySlots {
   }
 
   /** Those that are there, by their hashes. */
-  Map<Long, Integer> digits(Connection connection, List<Long> hashes) throws SQLException {
+  public Map<Long, Integer> digits(Connection connection, List<Long> hashes) throws SQLException {
     List<KeyTrace> keys = hashes.stream().map(KeySlots::traceOf).toList();
     Map<Integer, Long> slots = exist ? search(connection, keys) : Map.of();
     Map<Long, Integer> digits = new HashMap<>();

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.session.Transactions;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -18,23 +20,23 @@ import org.jspecify.annotations.Nullable;
  *     key column, so that both tables can be paged in one order.
  * @param formerNames for each column, those that have had its field
  */
-record Layout(
+public record Layout(
     String table,
     String key,
     List<String> columns,
     String deleted,
     List<List<String>> formerNames) {
-  Layout(String table, String key, List<String> columns, String deleted) {
+  public Layout(String table, String key, List<String> columns, String deleted) {
     this(table, key, columns, deleted, Collections.nCopies(columns.size(), List.of()));
   }
 
   /** The key and then the others. */
-  String allColumns() {
+  public String allColumns() {
     return key + ", " + String.join(", ", columns);
   }
 
   /** As it is spelled now, which is the key column's old name if that has been renamed. */
-  String deletedKey(Connection connection, UnaryOperator<String> quote) throws SQLException {
+  public String deletedKey(Connection connection, UnaryOperator<String> quote) throws SQLException {
     return Transactions.of(connection)
         .once(this, String.class, () -> lookUpDeletedKey(connection, quote));
   }
@@ -48,7 +50,7 @@ record Layout(
   }
 
   /** Its parameters are those of the condition and a limit, twice, and the limit once more. */
-  String pageOfKeys(String deletedKey, String condition) {
+  public String pageOfKeys(String deletedKey, String condition) {
     String some = "(SELECT %1$s FROM %2$s WHERE %1$s %3$s ORDER BY %1$s LIMIT ?)";
     return "%s UNION %s ORDER BY 1 LIMIT ?"
         .formatted(
@@ -60,7 +62,7 @@ record Layout(
    *
    * @param isAfter the condition that pages use, with one parameter
    */
-  Step countKeys(
+  public Step countKeys(
       String deletedKey, String isAfter, @Nullable Object after, @Nullable Object through) {
     String some =
         "SELECT %1$s FROM %2$s WHERE %1$s "

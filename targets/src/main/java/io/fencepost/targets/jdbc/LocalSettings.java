@@ -2,6 +2,8 @@ package io.fencepost.targets.jdbc;
 
 import static java.util.stream.Collectors.joining;
 
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Step;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * server does not list those of one's own, so their names are sought in the text of every routine.
  * A database's threads share it, and may race.
  */
-final class LocalSettings {
+public final class LocalSettings {
   /** The search may take one part in this many of the time. */
   private static final int SHARE_OF_TIME = 100;
 
@@ -68,7 +70,8 @@ final class LocalSettings {
    * A statement that puts them back as they are now. For each that had changed, it gives whether
    * that was possible. Empty if there are none.
    */
-  Optional<Step> puttingBack(Connection connection, List<String> statements) throws SQLException {
+  public Optional<Step> puttingBack(Connection connection, List<String> statements)
+      throws SQLException {
     Found last = found;
     if (last == null || System.nanoTime() - last.untilNanos() > 0) {
       last = search(connection, statements);
@@ -85,7 +88,7 @@ final class LocalSettings {
   }
 
   /** As of the latest search. */
-  boolean canReadRoutines() {
+  public boolean canReadRoutines() {
     Found last = found;
     return last != null && last.couldRead();
   }

@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.values.RowDigest;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -9,7 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one transaction, for a way of writing that can tell when others change them. */
-interface LockedRows {
+public interface LockedRows {
   /** An entity's row, or the lack of one. It is valid only while it is being visited. */
   interface Found extends Baseline.Seen {
     /** What the digest would be if the row held that part. Equal cells mean equal values. */

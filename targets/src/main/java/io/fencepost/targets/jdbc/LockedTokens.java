@@ -6,6 +6,8 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
+import io.fencepost.targets.jdbc.postgres.PostgresPolicies;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -20,7 +22,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens of one transaction's entities, as it found them under their locks. */
-final class LockedTokens {
+public final class LockedTokens {
   private final WriteStrategy strategy;
   private final FenceTable fence;
   private final @Nullable FenceTable givenUp;
@@ -35,7 +37,7 @@ final class LockedTokens {
   private Map<String, Entry> inApplied = Map.of();
   private List<String> madeInApplied = List.of();
 
-  LockedTokens(WriteStrategy strategy, List<Write> writes) {
+  public LockedTokens(WriteStrategy strategy, List<Write> writes) {
     this.strategy = strategy;
     this.writes = writes;
     fence = strategy.fence();
@@ -45,14 +47,14 @@ final class LockedTokens {
   }
 
   /** Before the transaction's first round trip. */
-  void lookAhead(Connection connection) throws SQLException {
+  public void lookAhead(Connection connection) throws SQLException {
     fence.lookAhead(connection);
     if (applied != null && !applied.isFence()) {
       applied.table().lookAhead(connection);
     }
   }
 
-  void lock(Connection connection) throws SQLException {
+  public void lock(Connection connection) throws SQLException {
     if (applied != null && applied.isFence()) {
       inFence = applied.require(connection, entities, /* locking= */ true);
       inApplied = inFence;
@@ -79,7 +81,7 @@ final class LockedTokens {
    * A lock passes over a row that a policy for UPDATE hides, so its token would pass for a lost
    * one. It asks nothing unless a token is missed.
    */
-  void requireNonePassedOver(Connection connection) throws SQLException {
+  public void requireNonePassedOver(Connection connection) throws SQLException {
     Map<String, Long> follows = new HashMap<>();
     writes.forEach(write -> follows.putIfAbsent(write.getEntity(), write.getPrevious()));
     follows.values().removeIf(token -> token == 0);
@@ -91,23 +93,23 @@ final class LockedTokens {
     }
   }
 
-  long of(String entity) {
+  public long of(String entity) {
     return Math.max(
         inFence.getOrDefault(entity, NONE).token(), inGivenUp.getOrDefault(entity, NONE).token());
   }
 
   /** A table beside the fence may still have it when the fence has gone back. */
-  long ofLastNote(String entity) {
+  public long ofLastNote(String entity) {
     return inApplied.getOrDefault(entity, NONE).token();
   }
 
   /** Null if the fence has no value for it. */
-  @Nullable String hashOfValue(String entity) {
+  public @Nullable String hashOfValue(String entity) {
     return inFence.getOrDefault(entity, NONE).detail();
   }
 
   /** Null unless it was noted under the token that the entity has. */
-  @Nullable Applied applied(String entity) {
+  public @Nullable Applied applied(String entity) {
     return Applied.at(of(entity), inApplied.getOrDefault(entity, NONE).detail());
   }
 
@@ -115,7 +117,8 @@ final class LockedTokens {
    * Those of the entities that had no fence row to lock, and have been given a token since. What
    * was seen of their data may be a rival courier's. Making their fence rows will fail, as ever.
    */
-  Set<String> takenByRivals(Connection connection, Collection<String> some) throws SQLException {
+  public Set<String> takenByRivals(Connection connection, Collection<String> some)
+      throws SQLException {
     List<String> unlocked = some.stream().filter(it -> !inFence.containsKey(it)).toList();
     return unlocked.isEmpty()
         ? Set.of()
@@ -126,7 +129,7 @@ final class LockedTokens {
   }
 
   /** Takes a fact for each entity that has passed, if the way of writing keeps any. */
-  void note(Connection connection, SortedMap<String, Applied> facts) throws SQLException {
+  public void note(Connection connection, SortedMap<String, Applied> facts) throws SQLException {
     if (applied == null || facts.isEmpty()) {
       return;
     }
@@ -144,7 +147,7 @@ final class LockedTokens {
   }
 
   /** Whether advancing a token is what writes its value. */
-  boolean areWithValues() {
+  public boolean areWithValues() {
     return givenUp != null;
   }
 
@@ -152,7 +155,7 @@ final class LockedTokens {
    * Gives each entity that had no row to lock one in a table without values. That is done in one
    * order and before any data is changed, so that rival couriers meet here and cannot deadlock.
    */
-  void makeFirstRows(Connection connection, List<Write> passed) throws SQLException {
+  public void makeFirstRows(Connection connection, List<Write> passed) throws SQLException {
     Set<String> seen = new HashSet<>(inFence.keySet());
     List<Write> firsts = passed.stream().filter(it -> seen.add(it.getEntity())).toList();
     if (!areWithValues() && !firsts.isEmpty()) {
@@ -173,7 +176,7 @@ final class LockedTokens {
   }
 
   /** Advances the tokens that are not written with a value. No entity comes twice. */
-  void advance(Connection connection, List<Write> round) throws SQLException {
+  public void advance(Connection connection, List<Write> round) throws SQLException {
     if (givenUp == null) {
       List<Write> due = round.stream().filter(it -> !hasItsToken(it)).toList();
       advanceIn(connection, fence, inFence, advancedInFence, due);
@@ -208,7 +211,7 @@ final class LockedTokens {
   }
 
   /** After a failure: whether a row that was missing is there now. */
-  boolean lostRace(Connection connection) throws SQLException {
+  public boolean lostRace(Connection connection) throws SQLException {
     return hasAppeared(connection, fence, entities, inFence)
         || (givenUp != null && hasAppeared(connection, givenUp, soughtInGivenUp, inGivenUp))
         || (applied != null && hasAppeared(connection, applied.table(), madeInApplied, Map.of()));
@@ -221,7 +224,7 @@ final class LockedTokens {
     return !missing.isEmpty() && !table.read(connection, missing, false).isEmpty();
   }
 
-  static boolean isGivenUp(Write write) {
+  public static boolean isGivenUp(Write write) {
     return write.getKind() == Write.Kind.TOKEN_ONLY
         && write.getEventsCount() == 0
         && !write.getRepair();

@@ -5,6 +5,7 @@ import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.NamedReign;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.targets.MarkRule;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

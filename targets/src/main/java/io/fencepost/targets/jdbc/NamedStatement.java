@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.values.FlatFields;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,7 +28,8 @@ import java.util.stream.IntStream;
  * @param cast the indexes of those that are all that a CAST holds
  * @param defect why it can never work, or "" if only the server can tell
  */
-record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, String defect) {
+public record NamedStatement(
+    String sql, List<String> parameters, Set<Integer> cast, String defect) {
   private static final String FIELD = "value.";
   private static final Set<String> NAMES = Set.of("entity", "token", "previous", "value");
 
@@ -56,7 +58,7 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
         ":entity, :token, :previous, :value or :value.FIELD");
   }
 
-  static NamedStatement parseForEvents(Dialect dialect, String text) {
+  public static NamedStatement parseForEvents(Dialect dialect, String text) {
     return parse(
         dialect,
         text,
@@ -103,7 +105,7 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
   /**
    * The same length as the statement, with spaces for comments and apostrophes for all in quotes.
    */
-  static String outline(Dialect dialect, String sql) {
+  public static String outline(Dialect dialect, String sql) {
     return Pattern.compile("(?s)%s|--[^\\n]*|/\\*.*?\\*/".formatted(dialect.quotedText()))
         .matcher(sql)
         .replaceAll(
@@ -123,7 +125,7 @@ record NamedStatement(String sql, List<String> parameters, Set<Integer> cast, St
     }
   }
 
-  List<JsonNode> arguments(Write write) throws SQLException {
+  public List<JsonNode> arguments(Write write) throws SQLException {
     return arguments(write, 0);
   }
 

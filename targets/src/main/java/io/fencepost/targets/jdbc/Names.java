@@ -8,7 +8,7 @@ import com.google.common.base.Splitter;
 import java.util.regex.Pattern;
 
 /** Passes and quotes the names of tables and columns, which cannot be bound. */
-final class Names {
+public final class Names {
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_$ -]+");
 
   /** PostgreSQL silently cuts a longer name. */
@@ -17,7 +17,7 @@ final class Names {
   private Names() {}
 
   /** A table's name may have its schema's in front. */
-  static String table(Dialect dialect, String name) {
+  public static String table(Dialect dialect, String name) {
     return Splitter.on('.')
         .limit(2)
         .splitToStream(name)
@@ -26,7 +26,7 @@ final class Names {
   }
 
   /** A name that has no room for the ending is replaced by its hash. */
-  static String beside(String table, String ending) {
+  public static String beside(String table, String ending) {
     int start = table.indexOf('.') + 1;
     String name = table + ending;
     if (name.substring(start).getBytes(UTF_8).length <= MAX_BYTES) {

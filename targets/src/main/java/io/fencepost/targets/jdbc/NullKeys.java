@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc;
 
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 

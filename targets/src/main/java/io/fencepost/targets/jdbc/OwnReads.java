@@ -13,6 +13,13 @@ import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.OwnStatements;
 import io.fencepost.protocol.ReadScope;
 import io.fencepost.targets.jdbc.Handover.Settings;
+import io.fencepost.targets.jdbc.delivery.ReadBack;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.session.Transactions;
+import io.fencepost.targets.jdbc.values.Fields;
+import io.fencepost.targets.jdbc.values.JsonText;
+import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -37,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * A department's {@code read} and {@code keys}. Each runs behind a savepoint that is rolled back,
  * since a delivery reads too, and MariaDB cannot make just a stretch of a transaction read-only.
  */
-final class OwnReads {
+public final class OwnReads {
   /** A procedure could commit, and INTO makes a table or a file. */
   private static final Pattern QUERY =
       Pattern.compile("(?is)[\\s(]*(SELECT|WITH)\\b(?!.*\\bINTO\\b).*");
@@ -55,7 +62,7 @@ final class OwnReads {
 
   private static final String SAVEPOINT = "fencepost_read";
 
-  interface Listener {
+  public interface Listener {
     void found(String entity, ByteString row) throws SQLException;
   }
 
@@ -81,21 +88,21 @@ final class OwnReads {
   }
 
   /** Tells its {@code read} from another. */
-  String hash() {
+  public String hash() {
     return hash;
   }
 
-  String hashOfKeys() {
+  public String hashOfKeys() {
     return hashOfKeys;
   }
 
   /** What it means that a row with the given fields lacks the missing ones. */
-  ReadScope scope(List<String> given, List<String> missing) {
+  public ReadScope scope(List<String> given, List<String> missing) {
     return ReadScope.of(own, List.of(), given, missing);
   }
 
   /** Whether {@code read} takes that field out, as in {@code to_jsonb(p) - 'seen'}. */
-  boolean subtracts(String field) {
+  public boolean subtracts(String field) {
     return Pattern.compile("-\\s*" + Pattern.quote("'" + field + "'"))
         .matcher(own.getRead())
         .find();
@@ -133,7 +140,8 @@ final class OwnReads {
    * Queues a reading of each entity, which takes no round trip of its own. The listener gets the
    * texts of all its rows as they are, and must not use the connection.
    */
-  void queue(Connection connection, List<String> entities, Listener listener) throws SQLException {
+  public void queue(Connection connection, List<String> entities, Listener listener)
+      throws SQLException {
     if (entities.isEmpty()) {
       return;
     }
@@ -196,7 +204,7 @@ final class OwnReads {
   }
 
   /** As with unmapped columns, the fields that {@code read} does not give are not compared. */
-  static boolean matches(ByteString part, ByteString held) {
+  public static boolean matches(ByteString part, ByteString held) {
     if (part.isEmpty() || held.isEmpty()) {
       return part.isEmpty() && held.isEmpty();
     }

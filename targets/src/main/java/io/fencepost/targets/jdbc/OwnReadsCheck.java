@@ -3,6 +3,8 @@ package io.fencepost.targets.jdbc;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.targets.Findings;
+import io.fencepost.targets.jdbc.values.Fields;
+import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -7,6 +7,10 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.values.JsonText;
+import io.fencepost.targets.jdbc.values.RejectedValue;
+import io.fencepost.targets.jdbc.values.RowDigest;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -22,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * and written with it. The server hashes the values that it finds, which therefore need not be
  * fetched.
  */
-final class PartsRows implements LockedRows {
-  static final String COLUMN = "value";
+public final class PartsRows implements LockedRows {
+  public static final String COLUMN = "value";
 
   private final class FoundRow implements Found {
     private final String entity;

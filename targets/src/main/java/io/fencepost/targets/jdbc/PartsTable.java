@@ -2,6 +2,8 @@ package io.fencepost.targets.jdbc;
 
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.delivery.RowGuard;
+import io.fencepost.targets.jdbc.values.RowDigest;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;

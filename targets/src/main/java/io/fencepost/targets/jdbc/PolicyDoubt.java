@@ -1,5 +1,9 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.targets.jdbc.postgres.PostgresPolicies;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Transactions;
+import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -7,7 +11,7 @@ import java.sql.SQLException;
  * Keeps a PostgreSQL policy from dropping one transaction's statements in silence. A statement of
  * the department's that meets no row does not count if a policy may have hidden that row.
  */
-final class PolicyDoubt {
+public final class PolicyDoubt {
   /** A lock does not say which command took it, so each counts that the role has the right to. */
   private static final String MET_DOUBTFUL_TABLE =
       """
@@ -32,18 +36,18 @@ final class PolicyDoubt {
 
   private boolean hasMetNoRow;
 
-  static PolicyDoubt of(Connection connection) throws SQLException {
+  public static PolicyDoubt of(Connection connection) throws SQLException {
     return Transactions.of(connection).once(PolicyDoubt.class, PolicyDoubt.class, PolicyDoubt::new);
   }
 
-  void noteRowsMet(long rows) {
+  public void noteRowsMet(long rows) {
     hasMetNoRow |= rows == 0;
   }
 
   /**
    * @param readBack the table whose rows are read back, and which needs no such check. May be empty
    */
-  void requireNoneHidden(Connection connection, String readBack) throws SQLException {
+  public void requireNoneHidden(Connection connection, String readBack) throws SQLException {
     if (hasMetNoRow && !Sql.text(connection, MET_DOUBTFUL_TABLE, readBack).isEmpty()) {
       throw new RejectedValue(
           "A statement met no row, and a policy may have hidden it. Give the account BYPASSRLS, or let its policies say USING (true).");

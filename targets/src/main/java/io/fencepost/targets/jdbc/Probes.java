@@ -8,26 +8,26 @@ import java.util.List;
  * WaitWatch#isProbe probe} finds a lock behind a department's code without waiting for it, and
  * shows how long a write takes when it waits for nothing.
  */
-final class Probes {
+public final class Probes {
   private final BitSet wanted = new BitSet();
   private final BitSet probed = new BitSet();
   private final BitSet probedAlone = new BitSet();
   private boolean wantsAll;
   private boolean hasAskedAboutTable;
 
-  Probes(boolean wantsAll) {
+  public Probes(boolean wantsAll) {
     this.wantsAll = wantsAll;
   }
 
   /**
    * @param isInHaste whether the delivery has stopped waiting for locks
    */
-  boolean isDue(List<Integer> piece, boolean isInHaste) {
+  public boolean isDue(List<Integer> piece, boolean isInHaste) {
     return piece.stream()
         .anyMatch(it -> wanted.get(it) || wantsAll && isInHaste && !probed.get(it));
   }
 
-  void noteProbed(List<Integer> piece) {
+  public void noteProbed(List<Integer> piece) {
     wanted.clear();
     piece.forEach(probed::set);
     if (piece.size() == 1) {
@@ -36,20 +36,20 @@ final class Probes {
   }
 
   /** There may be more. */
-  void noteLockBehindCode(List<Integer> piece) {
+  public void noteLockBehindCode(List<Integer> piece) {
     wantsAll = true;
     wanted.clear();
     piece.forEach(probed::clear);
   }
 
   /** False if it has been probed alone already. */
-  boolean askAbout(int place) {
+  public boolean askAbout(int place) {
     wanted.set(place, !probedAlone.get(place));
     return wanted.get(place);
   }
 
   /** Several waits for rows take as long as one for a table. True only the first time. */
-  boolean askWhetherTableIsLocked(List<Integer> piece) {
+  public boolean askWhetherTableIsLocked(List<Integer> piece) {
     boolean asks = !hasAskedAboutTable;
     hasAskedAboutTable = true;
     piece.forEach(place -> wanted.set(place, asks));

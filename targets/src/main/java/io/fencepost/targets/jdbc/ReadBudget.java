@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.SQLException;
 
 /**
@@ -7,11 +8,11 @@ import java.sql.SQLException;
  * they are fetched some megabytes at a time, and the read fails once they come to too much. One row
  * always fits.
  */
-final class ReadBudget {
+public final class ReadBudget {
   private static final long MAX_BYTES = 8 << 20;
 
   /** Fewer at a time may do. */
-  static final class Exceeded extends SQLException {
+  public static final class Exceeded extends SQLException {
     private static final long serialVersionUID = 1;
 
     Exceeded() {
@@ -22,17 +23,17 @@ final class ReadBudget {
   private final long mostBytes;
   private long bytes;
 
-  ReadBudget(boolean bounded) {
+  public ReadBudget(boolean bounded) {
     mostBytes = bounded ? MAX_BYTES : Long.MAX_VALUE;
   }
 
   /** For a reader that keeps no values, and so may see any number. */
-  static ReadBudget inPassing() {
+  public static ReadBudget inPassing() {
     return new ReadBudget(/* bounded= */ false);
   }
 
   /** The reader has to {@link #count} what it keeps. */
-  <T> Sql.RowReader<T> guarding(Sql.RowReader<T> reader) {
+  public <T> Sql.RowReader<T> guarding(Sql.RowReader<T> reader) {
     return row -> {
       requireRoom();
       return reader.read(row);
@@ -45,7 +46,7 @@ final class ReadBudget {
     }
   }
 
-  void count(int moreBytes) {
+  public void count(int moreBytes) {
     bytes += moreBytes;
   }
 }

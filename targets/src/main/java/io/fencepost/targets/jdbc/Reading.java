@@ -2,6 +2,9 @@ package io.fencepost.targets.jdbc;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
+import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -9,11 +12,11 @@ import java.util.List;
 import java.util.Optional;
 
 /** Reads rows with their values, so that one that cannot be read keeps no other from it. */
-record Reading(Dialect dialect, WriteStrategy strategy) {
+public record Reading(Dialect dialect, WriteStrategy strategy) {
   /** It is no JSON, so an import refuses that row, and verify finds it different from any part. */
   static final ByteString UNREADABLE = ByteString.copyFromUtf8("(unreadable)");
 
-  void begin(Connection connection) throws SQLException {
+  public void begin(Connection connection) throws SQLException {
     dialect.beginSnapshot(connection);
     strategy.beginReading(connection);
   }
@@ -49,7 +52,7 @@ record Reading(Dialect dialect, WriteStrategy strategy) {
     return rows;
   }
 
-  List<HeldRow> page(Connection connection, String after, int mostRows) throws SQLException {
+  public List<HeldRow> page(Connection connection, String after, int mostRows) throws SQLException {
     Optional<List<HeldRow>> all =
         attempt(connection, it -> strategy.page(it, after, mostRows, true));
     if (all.isPresent()) {

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 
 /** A set-based statement changes a row once, so an entity's next write waits for the next round. */
-final class Rounds {
+public final class Rounds {
   private Rounds() {}
 
-  static List<List<Write>> of(List<Write> writes) {
+  public static List<List<Write>> of(List<Write> writes) {
     List<List<Write>> rounds = new ArrayList<>();
     Map<String, Integer> seen = new HashMap<>();
     for (Write write : writes) {

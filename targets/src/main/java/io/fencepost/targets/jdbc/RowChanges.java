@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 
 /** What one transaction finds in a database's data, and does to it. */
-interface RowChanges {
+public interface RowChanges {
   /** The entities with a write that their data may stop. */
   Set<String> doubted();
 

@@ -1,10 +1,11 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.SQLException;
 import java.util.function.LongSupplier;
 
 /** What the server does within one transaction, beyond what each statement says of each row. */
-interface SideEffects {
+public interface SideEffects {
   /** MariaDB runs each row's triggers with that row, and lets none of them write its table. */
   SideEffects ROW_BY_ROW = new SideEffects() {};
 

@@ -11,6 +11,8 @@ import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.NotStamped;
 import io.fencepost.targets.StampedTarget;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Step;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -29,7 +31,7 @@ import java.util.function.Function;
  * <p>Every transaction that writes reads it under a shared lock, and every change of owner or pause
  * takes that lock alone. So nothing commits under a stamp that has been replaced.
  */
-final class StampTable {
+public final class StampTable {
   /**
    * Numbers in slots below zero.
    *
@@ -37,10 +39,10 @@ final class StampTable {
    * @param lockShared like {@code lockAlone}, a statement whose lock lasts until the transaction
    *     ends
    */
-  record Shape(
+  public record Shape(
       FenceTable table, String column, String definition, String lockShared, String lockAlone) {}
 
-  static final int DATABASE = -1;
+  public static final int DATABASE = -1;
   private static final int FOUNDING = -2;
   private static final int PAUSE = -3;
 
@@ -54,7 +56,7 @@ final class StampTable {
   private static final long OF_EVENTS = 3;
 
   /** One of the tables without whose rows an update could take effect again. */
-  record TokenTable(FenceTable table, long number) {
+  public record TokenTable(FenceTable table, long number) {
     boolean hadRows(Map<Integer, Long> slots) {
       return slots.entrySet().stream()
           .anyMatch(it -> it.getKey() <= HAD_ROWS && it.getValue() == number);
@@ -113,7 +115,7 @@ final class StampTable {
    *
    * @return what the transaction must give to {@link #noteRows} at its end
    */
-  List<TokenTable> holdFor(Connection connection, List<Write> writes) throws SQLException {
+  public List<TokenTable> holdFor(Connection connection, List<Write> writes) throws SQLException {
     if (own.isEmpty()) {
       return List.of();
     }
@@ -138,7 +140,7 @@ final class StampTable {
     }
   }
 
-  KeySlots keys() {
+  public KeySlots keys() {
     return keys;
   }
 
@@ -147,7 +149,7 @@ final class StampTable {
   }
 
   /** In a slot of its own, so that a fence's first transactions do not wait for one another. */
-  void noteRows(Connection connection, List<TokenTable> unnoted) throws SQLException {
+  public void noteRows(Connection connection, List<TokenTable> unnoted) throws SQLException {
     for (TokenTable table : unnoted) {
       if (table.hasRows(connection)) {
         int slot = ThreadLocalRandom.current().nextInt(Integer.MIN_VALUE, HAD_ROWS);
@@ -156,7 +158,7 @@ final class StampTable {
     }
   }
 
-  void endStalledTransactions(Connection connection) throws SQLException {
+  public void endStalledTransactions(Connection connection) throws SQLException {
     dialect.endStalledTransactions(connection, shape.table());
   }
 

@@ -1,6 +1,6 @@
 package io.fencepost.targets.jdbc;
 
-import static io.fencepost.targets.jdbc.Restores.setsState;
+import static io.fencepost.targets.jdbc.delivery.Restores.setsState;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -10,6 +10,10 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.OwnStatements;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Findings;
+import io.fencepost.targets.jdbc.delivery.ReadGuard;
+import io.fencepost.targets.jdbc.delivery.RowVerdict;
+import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

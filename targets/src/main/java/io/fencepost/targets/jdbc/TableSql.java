@@ -1,6 +1,9 @@
 package io.fencepost.targets.jdbc;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.values.Column;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The SQL for a mapped table, as its columns are now. It lasts for one transaction. What writes or
  * reads back is only {@linkplain Sql#queue queued}.
  */
-interface TableSql {
+public interface TableSql {
   /** Has a value for each mapped column. One that was too large to be read is a missing node. */
   record Row(String key, List<JsonNode> values) {}
 

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  * The latest writes that passed the fence, and whose commits were not answered. If one of them is
  * then found to be there, the token is its own, however a department's {@code read} spells the row.
  */
-final class UnansweredWrites {
+public final class UnansweredWrites {
   private static final int MAX_WRITES = 65_536;
 
   private record Key(String entity, long token) {}
@@ -28,17 +28,17 @@ final class UnansweredWrites {
   private final Queue<List<Write>> underWay = new ConcurrentLinkedQueue<>();
 
   /** Either {@link #answered} or {@link #add} must follow. */
-  void committing(List<Write> writes) {
+  public void committing(List<Write> writes) {
     if (!writes.isEmpty()) {
       underWay.add(writes);
     }
   }
 
-  void answered(List<Write> writes) {
+  public void answered(List<Write> writes) {
     underWay.remove(writes);
   }
 
-  void add(List<Write> writes) {
+  public void add(List<Write> writes) {
     writes.forEach(write -> known.put(keyOf(write), hashOf(write)));
     underWay.remove(writes);
   }
@@ -56,12 +56,12 @@ final class UnansweredWrites {
         .orElse(0);
   }
 
-  boolean contains(Write write) {
+  public boolean contains(Write write) {
     HashCode value = known.size() == 0 ? null : known.getIfPresent(keyOf(write));
     return value != null && value.equals(hashOf(write));
   }
 
-  Answer explain(Write write, Answer answer) {
+  public Answer explain(Write write, Answer answer) {
     return answer.getHoldsOther() && contains(write)
         ? answer.toBuilder().clearHoldsOther().build()
         : answer;

@@ -4,13 +4,14 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.session.Step;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 
 /** Where a database keeps its values. Its methods run within a transaction that others end. */
-interface WriteStrategy {
+public interface WriteStrategy {
   FenceTable fence();
 
   /** Statements that make Fencepost's own tables, if they are missing. The last makes the fence. */

@@ -10,6 +10,9 @@ import io.fencepost.protocol.Write;
 import io.fencepost.targets.FenceRule;
 import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
+import io.fencepost.targets.jdbc.delivery.ReadBack;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.values.PartDigest;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -28,9 +31,9 @@ import java.util.stream.Stream;
  * <p>A note reads {@code token:digest}. After a give-up, a space and the data token follow. Last
  * comes the word of a {@link ReadBack}, if there is one.
  */
-final class WrittenParts {
+public final class WrittenParts {
   /** One transaction's view. */
-  final class Notes {
+  public final class Notes {
     private final Connection connection;
     private final Map<String, Entry> before;
     private final Map<String, ByteString> written = new HashMap<>();
@@ -58,16 +61,16 @@ final class WrittenParts {
       }
     }
 
-    void addReadBack(Write write, ReadBack found) {
+    public void addReadBack(Write write, ReadBack found) {
       readBacks.put(write.getEntity(), Map.entry(write.getToken(), found));
     }
 
-    void presume(String entity, ReadBack readBack) {
+    public void presume(String entity, ReadBack readBack) {
       presumed.put(entity, readBack);
     }
 
     /** As of the start of this transaction. */
-    Optional<ReadBack> readBackOf(String entity) {
+    public Optional<ReadBack> readBackOf(String entity) {
       boolean neverHadData =
           dataTokenIn(before, entity).equals(Optional.of(0L))
               && digestIn(before, entity).equals(Optional.of(PartDigest.UNKNOWN));
@@ -122,7 +125,7 @@ final class WrittenParts {
       fence.update(connection, notes, Applied.COLUMN);
     }
 
-    Optional<String> digestOf(String entity) {
+    public Optional<String> digestOf(String entity) {
       ByteString part = written.get(entity);
       return part == null ? digestIn(before, entity) : Optional.of(PartDigest.of(part));
     }
@@ -137,7 +140,7 @@ final class WrittenParts {
   }
 
   /** The part as which the entity's row was imported, if this is the first update since. */
-  static Optional<ByteString> importedPartOf(Write write) {
+  public static Optional<ByteString> importedPartOf(Write write) {
     return Optional.of(write.getReplaces())
         .filter(part -> write.hasReplaces() && write.getPrevious() == 0 && !write.getRepair());
   }

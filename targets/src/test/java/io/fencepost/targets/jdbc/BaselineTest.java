@@ -2,7 +2,8 @@ package io.fencepost.targets.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencepost.targets.jdbc.RowDigest.Cell;
+import io.fencepost.targets.jdbc.values.RowDigest;
+import io.fencepost.targets.jdbc.values.RowDigest.Cell;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -20,6 +20,7 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.jdbc.mariadb.MariaDb;
+import io.fencepost.targets.jdbc.postgres.Postgres;
+import io.fencepost.targets.jdbc.session.ConnectionPool;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Transactions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 @ParameterizedClass
 @EnumSource(Server.class)
-class EventStatementsTest extends OnEachServer {
+public class EventStatementsTest extends OnEachServer {
   /** Each event notes the part as it finds it. */
   enum Way {
     READY_MADE("", "SELECT value FROM fencepost_parts WHERE entity = :entity"),
@@ -323,7 +323,7 @@ class EventStatementsTest extends OnEachServer {
         entity);
   }
 
-  static Write withPart(
+  public static Write withPart(
       String entity, long token, long previous, String part, QueuedEvent... events) {
     return Write.newBuilder()
         .setEntity(entity)
@@ -335,7 +335,7 @@ class EventStatementsTest extends OnEachServer {
         .build();
   }
 
-  static Write onlyEvents(String entity, long token, long previous, QueuedEvent... events) {
+  public static Write onlyEvents(String entity, long token, long previous, QueuedEvent... events) {
     return withPart(entity, token, previous, "", events).toBuilder()
         .setKind(Write.Kind.TOKEN_ONLY)
         .build();
@@ -345,7 +345,7 @@ class EventStatementsTest extends OnEachServer {
     return write.toBuilder().setKind(Write.Kind.RESTORE).build();
   }
 
-  static QueuedEvent charge(int cents) {
+  public static QueuedEvent charge(int cents) {
     return event("charge", cents);
   }
 

@@ -7,6 +7,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.session.ConnectionPool;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Transactions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -9,6 +9,8 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.mariadb.MariaDbColumn;
+import io.fencepost.targets.jdbc.values.Fields;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

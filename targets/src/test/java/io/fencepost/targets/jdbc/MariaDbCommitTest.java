@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fencepost.protocol.Answer;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

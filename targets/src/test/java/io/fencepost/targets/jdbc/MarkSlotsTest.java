@@ -14,6 +14,7 @@ import io.fencepost.targets.KeepingMarks;
 import io.fencepost.targets.Owner;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;

@@ -12,6 +12,7 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
 import io.fencepost.targets.Usage;
+import io.fencepost.targets.jdbc.mariadb.MariaDbFence;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

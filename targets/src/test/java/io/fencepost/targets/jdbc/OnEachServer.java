@@ -15,11 +15,11 @@ import org.junit.jupiter.api.Timeout;
 
 /** Gives each test an empty database, and closes the targets that it connects. */
 @Timeout(120)
-abstract class OnEachServer {
-  final Server server;
+public abstract class OnEachServer {
+  public final Server server;
   private final List<Target> targets = new ArrayList<>();
 
-  OnEachServer(Server server) {
+  public OnEachServer(Server server) {
     this.server = server;
   }
 
@@ -33,11 +33,11 @@ abstract class OnEachServer {
     targets.forEach(Target::close);
   }
 
-  Target connect(String options) {
+  public Target connect(String options) {
     return connect(server.process().url(), options);
   }
 
-  Target connect(String url, String options) {
+  public Target connect(String url, String options) {
     return closeLater(Server.connect(url, options));
   }
 
@@ -47,7 +47,7 @@ abstract class OnEachServer {
   }
 
   /** Runs the statement, in which NEW is the row, after each insert and update. */
-  void addTrigger(String table, String statement) {
+  public void addTrigger(String table, String statement) {
     if (server == Server.POSTGRES) {
       server.execute(
           "CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NULL; END $$"
@@ -64,7 +64,7 @@ abstract class OnEachServer {
   }
 
   /** As if the disk were full. */
-  void failWhile(String table, String condition) {
+  public void failWhile(String table, String condition) {
     addTrigger(
         table,
         "IF %s THEN %s; END IF"
@@ -74,22 +74,22 @@ abstract class OnEachServer {
                     "RAISE disk_full", "SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1021")));
   }
 
-  static List<Answer> offer(Target target, Write... writes) {
+  public static List<Answer> offer(Target target, Write... writes) {
     return target.apply(List.of(writes)).join();
   }
 
-  static List<Verdict> verdicts(Target target, Write... writes) {
+  public static List<Verdict> verdicts(Target target, Write... writes) {
     return offer(target, writes).stream().map(Answer::getVerdict).toList();
   }
 
-  static String problemsOf(Target target) {
+  public static String problemsOf(Target target) {
     return target.check().join().stream()
         .filter(found -> found.getLevel() == Finding.Level.PROBLEM)
         .map(Finding::getDetail)
         .collect(joining("\n"));
   }
 
-  static String json(String withSingleQuotes) {
+  public static String json(String withSingleQuotes) {
     return withSingleQuotes.replace('\'', '"');
   }
 }

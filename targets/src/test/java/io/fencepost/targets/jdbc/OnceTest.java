@@ -15,6 +15,7 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.HeldRow.Since;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

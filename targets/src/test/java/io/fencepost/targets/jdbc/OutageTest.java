@@ -13,6 +13,8 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Finding.Level;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,6 +12,8 @@ import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
 import io.fencepost.targets.Usage;
+import io.fencepost.targets.jdbc.postgres.Postgres;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencepost.targets.Owner;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -4,6 +4,7 @@ import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

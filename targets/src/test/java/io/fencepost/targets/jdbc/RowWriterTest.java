@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.reflect.Reflection;
 import io.fencepost.targets.jdbc.TableSql.Row;
+import io.fencepost.targets.jdbc.values.Column;
+import io.fencepost.targets.jdbc.values.RowDigest;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;

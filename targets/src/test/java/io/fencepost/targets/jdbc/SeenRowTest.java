@@ -10,6 +10,7 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.SeenRows;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

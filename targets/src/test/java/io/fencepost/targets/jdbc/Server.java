@@ -6,6 +6,9 @@ import io.fencepost.protocol.Database;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
+import io.fencepost.targets.jdbc.mariadb.MariaDb;
+import io.fencepost.targets.jdbc.postgres.Postgres;
+import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +21,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One real server of each kind, which all the tests of this package share. */
-enum Server {
+public enum Server {
   POSTGRES("DROP SCHEMA public CASCADE", "CREATE SCHEMA public"),
   MARIADB("DROP DATABASE hospital", "CREATE DATABASE hospital CHARACTER SET utf8mb4");
 
@@ -29,7 +32,7 @@ enum Server {
     this.emptying = emptying;
   }
 
-  synchronized DatabaseServer process() {
+  public synchronized DatabaseServer process() {
     if (process == null) {
       try {
         Path folder = Files.createTempDirectory("fencepost-jdbc");
@@ -50,16 +53,16 @@ enum Server {
     }
   }
 
-  void empty() {
+  public void empty() {
     start();
     execute(emptying);
   }
 
-  void execute(String... statements) {
+  public void execute(String... statements) {
     process().execute(statements);
   }
 
-  void executeAsAdmin(String... statements) throws SQLException {
+  public void executeAsAdmin(String... statements) throws SQLException {
     try (Connection connection = process().connectAsAdmin()) {
       for (String statement : statements) {
         Sql.run(connection, statement);
@@ -68,7 +71,7 @@ enum Server {
   }
 
   /** The first column of each row, with "" for null. */
-  List<String> query(String sql, Object... parameters) {
+  public List<String> query(String sql, Object... parameters) {
     try (Connection connection = process().connect()) {
       return Sql.query(
           connection, sql, List.of(parameters), row -> Objects.toString(row.getString(1), ""));
@@ -81,7 +84,7 @@ enum Server {
     return connect(process().url(), options);
   }
 
-  static Target connect(String url, String options) {
+  public static Target connect(String url, String options) {
     return Targets.connect(database(url, options));
   }
 
@@ -93,7 +96,7 @@ enum Server {
         .build();
   }
 
-  Dialect dialect(String url) {
+  public Dialect dialect(String url) {
     return this == POSTGRES ? new Postgres(url, "") : MariaDb.at(url);
   }
 
@@ -107,7 +110,7 @@ enum Server {
     executeAsAdmin("CHECKPOINT");
   }
 
-  <T> T either(T postgres, T mariaDb) {
+  public <T> T either(T postgres, T mariaDb) {
     return this == POSTGRES ? postgres : mariaDb;
   }
 

@@ -16,6 +16,7 @@ import io.fencepost.targets.RowSource;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
 import io.fencepost.targets.Usage;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;

@@ -7,6 +7,7 @@ import static io.fencepost.targets.jdbc.OnEachServer.verdicts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.testbed.DatabaseServer;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -17,6 +17,8 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Usage;
+import io.fencepost.targets.jdbc.mariadb.MariaDb;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.lang.reflect.InvocationTargetException;
 import java.sql.Connection;
 import java.sql.SQLException;

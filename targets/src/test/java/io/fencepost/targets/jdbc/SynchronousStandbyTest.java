@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.postgres.PostgresAtomicity;
+import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

@@ -1,0 +1,176 @@
+package io.fencepost.node.shard.databases;
+
+import com.google.common.primitives.Ints;
+import io.fencepost.node.shard.RealPorts;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Figures;
+import io.fencepost.protocol.QueueReport;
+import io.fencepost.protocol.ReplicaReport;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices a database that is down while it gets no updates. A courier learns of an outage only from
+ * a delivery, so the node itself asks each database that has been quiet for a while. Thread-safe.
+ */
+public final class DatabaseProbes {
+  static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A single failure may be that of a connection which the server had closed. */
+  static final long FAILING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** After an outage, one node's calls may hang for this much longer than another's. */
+  static final long STRAGGLING_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** What a probe gives that has left the database in peace. It shows no peer to be cut off. */
+  public static final Object NOT_ASKED = new Object();
+
+  private final class Contact {
+    private final String name;
+    private long answeredNanos = nanoClock.getAsLong();
+    private boolean probing;
+    private @Nullable Long failingSinceNanos;
+    private String outage = "";
+
+    /** When the first probe since the last answer was sent. */
+    private @Nullable Long askedNanos;
+
+    private long missedNanos = answeredNanos - STRAGGLING_NANOS;
+    private boolean hasAnswered;
+
+    Contact(String name) {
+      this.name = name;
+    }
+
+    synchronized void answered() {
+      answeredNanos = nanoClock.getAsLong();
+      if (isMissed()) {
+        missedNanos = answeredNanos;
+      }
+      askedNanos = null;
+      hasAnswered = true;
+      failingSinceNanos = null;
+      outage = "";
+    }
+
+    synchronized boolean beginProbe() {
+      boolean due = !probing && nanoClock.getAsLong() - answeredNanos >= QUIET_NANOS;
+      probing |= due;
+      if (due && askedNanos == null) {
+        askedNanos = nanoClock.getAsLong();
+      }
+      return due;
+    }
+
+    synchronized void endProbe(
+        long sentNanos, @Nullable Object answer, @Nullable Throwable failure) {
+      probing = false;
+      if (failure == null) {
+        answered();
+        hasAnswered = !NOT_ASKED.equals(answer);
+      } else if (answeredNanos - sentNanos < 0) {
+        long sinceNanos = failingSinceNanos == null ? sentNanos : failingSinceNanos;
+        failingSinceNanos = sinceNanos;
+        if (nanoClock.getAsLong() - sinceNanos >= FAILING_NANOS) {
+          outage = RealPorts.describe(failure);
+        }
+      }
+    }
+
+    synchronized String outage() {
+      return outage;
+    }
+
+    synchronized boolean isMissed() {
+      return unansweredNanos() >= FAILING_NANOS;
+    }
+
+    private long unansweredNanos() {
+      return askedNanos == null ? 0 : nanoClock.getAsLong() - askedNanos;
+    }
+
+    synchronized void addTo(Figures.Builder figures) {
+      long nowNanos = nanoClock.getAsLong();
+      // A process's first call may take seconds to load its code.
+      if (isMissed() && (hasAnswered || failingSinceNanos != null)) {
+        figures.putMissedMs(name, millis(unansweredNanos()));
+      } else if (hasAnswered && nowNanos - missedNanos >= STRAGGLING_NANOS) {
+        figures.putAnsweredMs(name, millis(nowNanos - answeredNanos));
+      }
+    }
+
+    private static int millis(long nanos) {
+      return Ints.saturatedCast(TimeUnit.NANOSECONDS.toMillis(nanos));
+    }
+  }
+
+  private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
+  private final LongSupplier nanoClock;
+
+  public DatabaseProbes(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  /** The database has answered some call, which spares it a probe. */
+  public void answered(Database database) {
+    Contact contact = contacts.get(database.getId());
+    if (contact != null) {
+      contact.answered();
+    }
+  }
+
+  /**
+   * To be called every second or so. It forgets all other databases.
+   *
+   * @param probe fails if the database cannot take updates
+   */
+  public void probeQuiet(Collection<Database> led, Function<Database, CompletableFuture<?>> probe) {
+    contacts.keySet().retainAll(led.stream().map(Database::getId).collect(Collectors.toSet()));
+    for (Database database : led) {
+      Contact contact =
+          contacts.computeIfAbsent(database.getId(), id -> new Contact(database.getName()));
+      if (contact.beginProbe()) {
+        long sentNanos = nanoClock.getAsLong();
+        probe
+            .apply(database)
+            .whenComplete((answer, failure) -> contact.endProbe(sentNanos, answer, failure));
+      }
+    }
+  }
+
+  public boolean misses(Database database) {
+    Contact contact = contacts.get(database.getId());
+    return contact != null && contact.isMissed();
+  }
+
+  /** So that a node which alone is cut from a database can tell that from an outage. */
+  public void addTo(Figures.Builder figures) {
+    contacts.values().forEach(contact -> contact.addTo(figures));
+  }
+
+  /** Shows as down each queue that seems up, although its database fails the probes. */
+  public ReplicaReport withOutages(ReplicaReport report) {
+    if (!report.hasLeading()) {
+      return report;
+    }
+    ReplicaReport.Builder amended = report.toBuilder();
+    for (QueueReport.Builder queue : amended.getLeadingBuilder().getQueuesBuilderList()) {
+      Contact contact = contacts.get(queue.getDatabaseId());
+      String outage = contact == null ? "" : contact.outage();
+      boolean seemsUp =
+          queue.getState() == QueueReport.State.UP
+              || queue.getState() == QueueReport.State.CATCHING_UP;
+      if (seemsUp && !outage.isEmpty()) {
+        queue.setState(QueueReport.State.DOWN).setLastError(outage);
+      }
+    }
+    return amended.build();
+  }
+}

@@ -1,0 +1,73 @@
+package io.fencepost.targets.jdbc.delivery;
+
+import io.fencepost.targets.jdbc.Dialect;
+
+/**
+ * Whether a delivery should wait for a row that is locked. As a rule it should, since most locks
+ * last a moment, and its own batches may share a row. But a department that has kept one row locked
+ * probably has others, and each batch would lose a time-out to one of them. A database's threads
+ * share it, and may race.
+ */
+public final class LockWaits {
+  private static final long NO_WAITING_NANOS = 10_000_000_000L;
+
+  private static final long SLOWNESS_NANOS = 60_000_000_000L;
+
+  private final Dialect dialect;
+  private volatile long timedOutNanos = System.nanoTime() - NO_WAITING_NANOS;
+  private volatile long behindCodeNanos = timedOutNanos;
+  private volatile long slowUntilNanos = System.nanoTime();
+  private volatile int waitsOfSlow = 1;
+
+  /** Until something has, there may be nobody whom it would help not to wait. */
+  private volatile boolean hasCommittedSince;
+
+  public LockWaits(Dialect dialect) {
+    this.dialect = dialect;
+  }
+
+  boolean shouldWait() {
+    return !hasCommittedSince || System.nanoTime() - timedOutNanos >= NO_WAITING_NANOS;
+  }
+
+  void timedOut() {
+    if (System.nanoTime() - timedOutNanos >= NO_WAITING_NANOS) {
+      hasCommittedSince = false;
+      timedOutNanos = System.nanoTime();
+    }
+  }
+
+  /** A slow write may have no time to be run twice. */
+  boolean shouldProbe() {
+    return System.nanoTime() - behindCodeNanos < NO_WAITING_NANOS && waitsOfOneWrite() == 1;
+  }
+
+  void metLockBehindCode() {
+    behindCodeNanos = System.nanoTime();
+  }
+
+  /** So many that the slowest write of late would raise no doubt in a {@link WaitWatch}. */
+  int waitsOfOneWrite() {
+    return System.nanoTime() - slowUntilNanos < 0 ? waitsOfSlow : 1;
+  }
+
+  /** A write takes this long by itself. It may vary by half. */
+  void allowFor(long nanos) {
+    int needed = 1;
+    while (WaitWatch.doubtfulNanos(dialect, needed) <= nanos * 3 / 2) {
+      needed++;
+    }
+    if (needed >= waitsOfOneWrite()) {
+      waitsOfSlow = needed;
+      slowUntilNanos = System.nanoTime() + SLOWNESS_NANOS;
+    }
+  }
+
+  /** Takes the time of its longest statement. */
+  void committed(long nanos) {
+    hasCommittedSince = true;
+    if (nanos >= WaitWatch.doubtfulNanos(dialect, 1)) {
+      slowUntilNanos = System.nanoTime() + SLOWNESS_NANOS;
+    }
+  }
+}

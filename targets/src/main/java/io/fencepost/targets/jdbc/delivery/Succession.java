@@ -1,0 +1,200 @@
+package io.fencepost.targets.jdbc.delivery;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.EventStatements;
+import io.fencepost.targets.jdbc.LockedTokens;
+import io.fencepost.targets.jdbc.Rounds;
+import io.fencepost.targets.jdbc.RowChanges;
+import io.fencepost.targets.jdbc.SideEffects;
+import io.fencepost.targets.jdbc.session.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Gives a transaction's writes the effects that they would have one after another. For each in turn
+ * it checks that the row is still the one that was judged, advances the token, writes the part,
+ * reads it back and runs the events. Those of a deletion run before it, while their row is there.
+ * All of that is only queued, and fails when the answers come.
+ *
+ * <p>Neighbours without events may take those steps together, in {@link Rounds}, where the table's
+ * {@link SideEffects} allow it. See journal/batches-in-succession.md.
+ */
+final class Succession {
+  private final Connection connection;
+  private final LockedTokens tokens;
+  private final RowChanges rows;
+  private final Restores restores;
+  private final EventStatements events;
+  private final SideEffects sideEffects;
+
+  /** The writes whose verdicts rest on their rows, in order. */
+  private final List<Write> judged = new ArrayList<>();
+
+  private final Set<Write> refused = Sets.newIdentityHashSet();
+  private final Set<Write> withData = Sets.newIdentityHashSet();
+
+  /** Whether an entity's row has been read since the last statement that might change it. */
+  private Predicate<String> isJustRead = entity -> true;
+
+  Succession(
+      Connection connection,
+      LockedTokens tokens,
+      RowChanges rows,
+      Restores restores,
+      EventStatements events,
+      SideEffects sideEffects) {
+    this.connection = connection;
+    this.tokens = tokens;
+    this.rows = rows;
+    this.restores = restores;
+    this.events = events;
+    this.sideEffects = sideEffects;
+  }
+
+  void addPassed(Write write, boolean changesData) {
+    judged.add(write);
+    if (changesData) {
+      withData.add(write);
+    }
+  }
+
+  /** Its row is in its way, and must still be so when its turn comes. */
+  void addRefused(Write write) {
+    Write own = write.toBuilder().build(); // The same object may pass later in the batch.
+    judged.add(own);
+    refused.add(own);
+  }
+
+  List<Write> passed() {
+    return passedAmong(judged);
+  }
+
+  /**
+   * @param inAnyOrder whether the writes of different entities may change places
+   */
+  void run(boolean inAnyOrder) throws SQLException {
+    if (judged.isEmpty()) {
+      return;
+    }
+    sideEffects.begin();
+    List<List<Write>> stretches = stretches();
+    Sql.Reply<Boolean> mayShare =
+        rows.table()
+            .filter(table -> inAnyOrder && stretches.size() < judged.size())
+            .map(sideEffects::allowSharing)
+            .orElse(() -> false);
+    tokens.makeFirstRows(connection, passed());
+    if (!mayShare.get()) {
+      runSingly(judged);
+      return;
+    }
+    for (List<Write> stretch : stretches) {
+      if (isSharable(stretch.get(0)) && stretch.size() > 1) {
+        sideEffects.writeAlone(() -> runInRounds(stretch), rows::rowsWritten);
+      } else {
+        runSingly(stretch);
+      }
+    }
+  }
+
+  /**
+   * In place of {@link #run}: runs each write alone, and takes it back. No entity comes twice.
+   *
+   * @return the refusals, by entity
+   */
+  Map<String, SQLException> sift(Predicate<SQLException> isRefusal) throws SQLException {
+    Map<String, SQLException> refusals = new HashMap<>();
+    Savepoint untouched = connection.setSavepoint();
+    for (Write write : passed()) {
+      try {
+        isJustRead = entity -> true;
+        runTogether(List.of(write));
+        Sql.flush(connection);
+      } catch (SQLException failure) {
+        if (!isRefusal.test(failure)) {
+          throw failure;
+        }
+        refusals.put(write.getEntity(), failure);
+      }
+      try {
+        connection.rollback(untouched);
+      } catch (SQLException failure) {
+        throw new Sieve.Torn(failure);
+      }
+    }
+    return refusals;
+  }
+
+  /** Neighbours of which either all or none are sharable. */
+  private List<List<Write>> stretches() {
+    List<List<Write>> stretches = new ArrayList<>();
+    for (int from = 0, until = 1; from < judged.size(); until++) {
+      if (until == judged.size() || isSharable(judged.get(until)) != isSharable(judged.get(from))) {
+        stretches.add(judged.subList(from, until));
+        from = until;
+      }
+    }
+    return stretches;
+  }
+
+  private boolean isSharable(Write write) {
+    return write.getEventsCount() == 0 && !refused.contains(write);
+  }
+
+  private void runInRounds(List<Write> writes) throws SQLException {
+    for (List<Write> round : Rounds.of(writes)) {
+      runTogether(round);
+    }
+  }
+
+  private void runSingly(List<Write> writes) throws SQLException {
+    for (Write write : writes) {
+      runTogether(List.of(write));
+      if (judged.size() > 1) {
+        sideEffects.putSettingsBack();
+      }
+    }
+  }
+
+  private void runTogether(List<Write> writes) throws SQLException {
+    List<Write> unsure = writes.stream().filter(it -> !isJustRead.test(it.getEntity())).toList();
+    rows.requireUnchanged(unsure);
+    restores.requireUnchanged(unsure);
+    List<Write> passing = passedAmong(writes);
+    tokens.advance(connection, passing);
+    runEvents(passing, Succession::isDeletion);
+    List<Write> changing = writes.stream().filter(withData::contains).toList();
+    if (!changing.isEmpty()) {
+      rows.write(changing);
+      isJustRead = changing.stream().map(Write::getEntity).collect(toSet())::contains;
+    }
+    runEvents(passing, write -> !isDeletion(write));
+  }
+
+  private void runEvents(List<Write> passing, Predicate<Write> isDue) throws SQLException {
+    for (Write write : passing) {
+      if (write.getEventsCount() > 0 && isDue.test(write)) {
+        events.run(connection, write);
+        isJustRead = entity -> false;
+      }
+    }
+  }
+
+  static boolean isDeletion(Write write) {
+    return write.getValue().isEmpty() && write.getKind() != Write.Kind.TOKEN_ONLY;
+  }
+
+  private List<Write> passedAmong(List<Write> writes) {
+    return writes.stream().filter(it -> !refused.contains(it)).toList();
+  }
+}

@@ -1,0 +1,282 @@
+package io.fencepost.targets.jdbc.mariadb;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import io.fencepost.targets.jdbc.mariadb.MariaDbCatalogue.Entry;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Transactions;
+import io.fencepost.targets.jdbc.ties.KeyCatalogue;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Where it can, a query names one table, so that the server opens no other. */
+final class MariaDbKeys implements KeyCatalogue {
+  /** A duplicate entry, a missing parent and a remaining child, each under its several codes. */
+  private static final Set<Integer> CONFLICTS =
+      Set.of(1062, 1169, 1586, 1761, 1762, 1216, 1452, 1217, 1451);
+
+  private static final String IGNORES_CASE = "SELECT @@lower_case_table_names";
+  private static final String TRIGGER = "the trigger ";
+  private static final String OF_TABLE = " table_schema = ? AND table_name = ?";
+
+  private static final String COLUMNS =
+      """
+      SELECT LOWER(column_name),
+        extra LIKE '%%auto_increment%%' OR column_default LIKE 'nextval(%%' OR column_default LIKE 'uuid%%(%%'
+      FROM information_schema.columns WHERE%s ORDER BY ordinal_position"""
+          .formatted(OF_TABLE);
+
+  private static final String UNIQUE =
+      """
+      SELECT index_name, GROUP_CONCAT(LOWER(column_name) ORDER BY seq_in_index)
+      FROM information_schema.statistics WHERE non_unique = 0 AND%s GROUP BY 1"""
+          .formatted(OF_TABLE);
+
+  private static final String FOREIGN =
+      """
+      SELECT constraint_name, GROUP_CONCAT(LOWER(column_name) ORDER BY ordinal_position), referenced_table_schema,
+        referenced_table_name, GROUP_CONCAT(LOWER(referenced_column_name) ORDER BY ordinal_position)
+      FROM information_schema.key_column_usage
+      WHERE referenced_table_name IS NOT NULL AND%s GROUP BY 1, 3, 4"""
+          .formatted(OF_TABLE);
+
+  /** The server must open every table to find a parent's children. */
+  private static final String CHILDREN =
+      """
+      SELECT DISTINCT table_schema, table_name FROM information_schema.key_column_usage
+      WHERE referenced_table_schema = ? AND referenced_table_name = ?
+        AND table_schema NOT IN ('mysql', 'sys', 'information_schema', 'performance_schema')""";
+
+  /** An account with few rights is shown none, and then each foreign key may cascade. */
+  private static final String RESTRICTING =
+      """
+      SELECT constraint_name FROM information_schema.referential_constraints
+      WHERE constraint_schema = ? AND table_name = ?
+        AND delete_rule IN ('RESTRICT', 'NO ACTION') AND update_rule IN ('RESTRICT', 'NO ACTION')""";
+
+  /** Without the right TRIGGER, its statement is NULL. */
+  private static final String TRIGGERS =
+      """
+      SELECT trigger_name, action_statement FROM information_schema.triggers
+      WHERE event_object_schema = ? AND event_object_table = ?""";
+
+  private static final String VIEW =
+      "SELECT view_definition FROM information_schema.views WHERE" + OF_TABLE;
+
+  private static final String ROUTINES =
+      """
+      SELECT routine_schema, routine_name, routine_definition FROM information_schema.routines
+      WHERE routine_schema = ? AND routine_name IN (%s)""";
+
+  /** The routines in a package are not listed, and count as unreadable. */
+  private static final String PACKAGE =
+      """
+      SELECT 1 FROM information_schema.routines
+      WHERE routine_schema = ? AND routine_name = ? AND routine_type = 'PACKAGE'""";
+
+  private static final String PARAMETERS =
+      """
+      SELECT parameter_name FROM information_schema.parameters
+      WHERE specific_schema = ? AND specific_name = ? AND ordinal_position > 0
+      ORDER BY ordinal_position""";
+
+  /** The programs whose rights may reach further than the account can see. */
+  private record Borrowers(List<Entry> programs) {
+    static Borrowers of(Connection connection) throws SQLException {
+      return new Borrowers(
+          MariaDbCatalogue.showsAllPrograms(connection)
+              ? List.of()
+              : MariaDbCatalogue.programs(connection).stream()
+                  .filter(Entry::hasOthersRights)
+                  .toList());
+    }
+  }
+
+  @Override
+  public List<Table> tables(Connection connection, Name given, String home) throws SQLException {
+    Name name =
+        nameOf(schemaOr(connection, given.schema(), home), given.name(), ignoresCase(connection));
+    List<String> which = List.of(name.schema(), name.name());
+    List<Map.Entry<String, Boolean>> columns =
+        Sql.query(
+            connection, COLUMNS, which, row -> Map.entry(row.getString(1), row.getBoolean(2)));
+    if (columns.isEmpty()) {
+      return List.of();
+    }
+    List<String> generated =
+        columns.stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).toList();
+    List<Key> keys = new ArrayList<>();
+    keys.addAll(
+        Sql.query(
+            connection,
+            UNIQUE,
+            which,
+            row ->
+                new Key(
+                    name,
+                    row.getString(1),
+                    listAt(row, 2),
+                    null,
+                    List.of(),
+                    listAt(row, 2).stream().filter(generated::contains).toList(),
+                    /* cascades= */ false,
+                    "",
+                    listAt(row, 2))));
+    keys.addAll(foreignKeys(connection, name));
+    return List.of(
+        new Table(
+            name,
+            columns.stream().map(Map.Entry::getKey).toList(),
+            keys,
+            Sql.query(
+                connection,
+                TRIGGERS,
+                which,
+                row ->
+                    new Routine(
+                        new Name(name.schema(), TRIGGER + row.getString(1)),
+                        List.of(),
+                        Objects.toString(row.getString(2), ""))),
+            keys.isEmpty()
+                ? Sql.query(connection, VIEW, which, row -> Objects.toString(row.getString(1), ""))
+                    .stream()
+                    .findFirst()
+                : Optional.empty()));
+  }
+
+  @Override
+  public List<Routine> routines(Connection connection, List<Name> names, String home)
+      throws SQLException {
+    List<Routine> found = new ArrayList<>();
+    for (String schema : names.stream().map(Name::schema).distinct().toList()) {
+      List<String> arguments = Lists.newArrayList(schemaOr(connection, schema, home));
+      List<Name> called = names.stream().filter(it -> it.schema().equals(schema)).toList();
+      called.forEach(it -> arguments.add(it.name()));
+      if (!schema.isEmpty()
+          && !Sql.text(connection, PACKAGE, schemaOr(connection, "", home), schema).isEmpty()) {
+        called.forEach(it -> found.add(new Routine(it, List.of(), "")));
+      }
+      for (Routine routine :
+          Sql.query(
+              connection,
+              ROUTINES.formatted(Sql.repeat("?", arguments.size() - 1)),
+              arguments,
+              row ->
+                  new Routine(
+                      new Name(row.getString(1), row.getString(2)),
+                      List.of(),
+                      Objects.toString(row.getString(3), "")))) {
+        List<String> which = List.of(routine.name().schema(), routine.name().name());
+        List<String> parameters = Sql.query(connection, PARAMETERS, which, row -> row.getString(1));
+        found.add(new Routine(routine.name(), parameters, routine.body()));
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public List<Key> keysTo(Connection connection, Name parent) throws SQLException {
+    boolean ignoresCase = ignoresCase(connection);
+    List<Key> keys = new ArrayList<>();
+    for (Name child :
+        Sql.query(
+            connection,
+            CHILDREN,
+            List.of(parent.schema(), parent.name()),
+            row -> nameOf(row.getString(1), row.getString(2), ignoresCase))) {
+      foreignKeys(connection, child).stream()
+          .filter(key -> parent.equals(key.parent()))
+          .forEach(keys::add);
+    }
+    return keys;
+  }
+
+  @Override
+  public boolean cascadesFireTriggers() {
+    return false;
+  }
+
+  @Override
+  public boolean mayHideTables() {
+    return true;
+  }
+
+  @Override
+  public boolean showsAllKeys(Connection connection) throws SQLException {
+    return MariaDbCatalogue.showsAllTables(connection);
+  }
+
+  @Override
+  public boolean mayCallUnseen(Connection connection, Name program) throws SQLException {
+    String title =
+        program.name().startsWith(TRIGGER)
+            ? program.name().substring(TRIGGER.length())
+            : program.name();
+    return Transactions.of(connection)
+        .once(Borrowers.class, Borrowers.class, () -> Borrowers.of(connection))
+        .programs()
+        .stream()
+        .anyMatch(
+            it ->
+                it.schema().equalsIgnoreCase(program.schema())
+                    && it.title().equalsIgnoreCase(title));
+  }
+
+  @Override
+  public boolean isConflict(SQLException rejection) {
+    return Throwables.getCausalChain(rejection).stream()
+        .anyMatch(it -> it instanceof SQLException sql && CONFLICTS.contains(sql.getErrorCode()));
+  }
+
+  private static List<Key> foreignKeys(Connection connection, Name table) throws SQLException {
+    boolean ignoresCase = ignoresCase(connection);
+    List<String> which = List.of(table.schema(), table.name());
+    List<String> restricting = Sql.query(connection, RESTRICTING, which, row -> row.getString(1));
+    return Sql.query(
+        connection,
+        FOREIGN,
+        which,
+        row ->
+            new Key(
+                table,
+                row.getString(1),
+                listAt(row, 2),
+                nameOf(row.getString(3), row.getString(4), ignoresCase),
+                listAt(row, 5),
+                List.of(),
+                !restricting.contains(row.getString(1)),
+                "",
+                listAt(row, 2)));
+  }
+
+  private static boolean ignoresCase(Connection connection) throws SQLException {
+    return Transactions.of(connection)
+        .once(IGNORES_CASE, Boolean.class, () -> !Sql.text(connection, IGNORES_CASE).equals("0"));
+  }
+
+  /** A table must have only one, however it is spelled. */
+  private static Name nameOf(String schema, String table, boolean ignoresCase) {
+    return ignoresCase
+        ? new Name(schema.toLowerCase(Locale.ROOT), table.toLowerCase(Locale.ROOT))
+        : new Name(schema, table);
+  }
+
+  private static String schemaOr(Connection connection, String schema, String home)
+      throws SQLException {
+    String named = schema.isEmpty() ? home : schema;
+    return named.isEmpty() ? Sql.text(connection, "SELECT DATABASE()") : named;
+  }
+
+  private static List<String> listAt(ResultSet row, int column) throws SQLException {
+    return Splitter.on(',').splitToList(Objects.toString(row.getString(column), ""));
+  }
+}

@@ -1,0 +1,312 @@
+package io.fencepost.targets.jdbc.postgres;
+
+import com.google.common.base.Throwables;
+import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.ties.KeyCatalogue;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.postgresql.util.ServerErrorMessage;
+
+final class PostgresKeys implements KeyCatalogue {
+  private static final Set<String> CONFLICTS = Set.of("23001", "23503", "23505", "23P01");
+  private static final Set<String> DUPLICATES = Set.of("23505", "23P01");
+
+  /** A partition or a child table has rows of its root's, and so goes by that name. */
+  private static final String ROOT =
+      """
+      (WITH RECURSIVE up(id, depth) AS (SELECT %s, 0 UNION ALL
+          SELECT inhparent, depth + 1 FROM pg_inherits JOIN up ON inhrelid = id)
+        SELECT id FROM up ORDER BY depth DESC, id LIMIT 1)""";
+
+  /** A program may have a search path of its own, so its names are looked for in every schema. */
+  private static final String TABLES =
+      """
+      SELECT r.oid::int8, rn.nspname, r.relname, CASE c.relkind WHEN 'v' THEN pg_get_viewdef(c.oid) END,
+        ARRAY(SELECT lower(attname) FROM pg_attribute
+          WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+        CASE WHEN c.relispartition THEN r.oid ELSE c.oid END::int8
+      FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+        JOIN pg_class r ON r.oid = %s JOIN pg_namespace rn ON rn.oid = r.relnamespace
+      WHERE c.relname IN (?::name, lower(?)::name) AND c.relkind IN ('r', 'p', 'v')
+        AND lower(?) IN ('', lower(n.nspname)) AND (? OR pg_table_is_visible(c.oid))
+      ORDER BY 2, 3"""
+          .formatted(ROOT.formatted("c.oid"));
+
+  private static final String TREE =
+      """
+      WITH RECURSIVE tree(member) AS (
+        SELECT ?::int8::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = member)""";
+
+  /**
+   * Code in another language cannot be read. It touches no table if it is the server's own, is not
+   * volatile, or belongs to one of the extensions that only compute values.
+   */
+  private static final String BODY =
+      """
+      CASE WHEN prosrc = '' THEN regexp_replace(pg_get_functiondef(p.oid), '^[^\\n]*', '')
+        WHEN (SELECT lanname FROM pg_language WHERE oid = prolang) IN ('sql', 'plpgsql') THEN prosrc
+        WHEN provolatile <> 'v' OR pronamespace = 'pg_catalog'::regnamespace
+          OR probin ~ '(^|/)(uuid-ossp|pgcrypto|moddatetime|insert_username)$' THEN 'NULL'
+        ELSE '' END""";
+
+  /** A partition has triggers of its own. Only one before or instead of a write can alter it. */
+  private static final String PROGRAMS =
+      """
+      %s SELECT proname::text, %s, tgtype & 66 <> 0
+        FROM tree JOIN pg_trigger ON tgrelid = member AND NOT tgisinternal
+        JOIN pg_proc p ON p.oid = tgfoid
+      UNION SELECT 'the rule ' || rulename, '', true FROM tree JOIN pg_rewrite ON ev_class = member AND ev_type <> '1'
+      UNION SELECT '%3$s' || polname,
+          concat('SELECT ', pg_get_expr(polqual, member), ', ', pg_get_expr(polwithcheck, member)), false
+        FROM tree JOIN pg_policy ON polrelid = member JOIN pg_class c ON c.oid = member AND relrowsecurity
+      UNION SELECT proname::text, %2$s, true FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
+        WHERE refclassid = 'pg_proc'::regclass AND (classid, objid) IN (
+          SELECT d.tableoid, d.oid FROM tree JOIN pg_attrdef d ON adrelid = member
+          UNION SELECT k.tableoid, k.oid FROM tree JOIN pg_constraint k ON conrelid = member)
+      ORDER BY 1"""
+          .formatted(TREE, BODY, Routine.POLICY);
+
+  private static final String COLUMNS =
+      "ARRAY(SELECT lower(attname) FROM pg_attribute WHERE attrelid = %s AND attnum = ANY (%s) ORDER BY attnum)";
+
+  /** Those of a foreign key, each at the place of the one that it is compared with. */
+  private static final String PAIRED_COLUMNS =
+      COLUMNS.replace("BY attnum", "BY array_position(%2$s, attnum)");
+
+  /** The name stands for all of a schema's constraints that have it, and needs a right there. */
+  private static final String DEFERRABLE =
+      """
+      CASE WHEN k.condeferrable AND has_schema_privilege(k.connamespace, 'USAGE') AND NOT EXISTS (
+          SELECT FROM pg_constraint AS namesake WHERE namesake.conname = k.conname
+            AND namesake.connamespace = k.connamespace AND NOT namesake.condeferrable)
+        THEN format('%s.%I', k.connamespace::regnamespace, k.conname) ELSE '' END""";
+
+  /**
+   * With those that a partition or a child table has of its own. A key's columns are only those in
+   * which two rows must be equal to conflict.
+   */
+  private static final String UNIQUE =
+      """
+      %s, indexes AS (
+        SELECT indexrelid, indrelid, (indkey::int2[])[0:indnkeyatts - 1] AS places,
+          ARRAY(SELECT place FROM unnest((indkey::int2[])[0:indnkeyatts - 1], (SELECT conexclop
+              FROM pg_constraint WHERE conindid = indexrelid AND contype = 'x')) AS term(place, test)
+            WHERE test IS NULL OR (SELECT oprname = '=' FROM pg_operator WHERE oid = test)) AS equals,
+          concat(indexprs, indpred) AS terms,
+          indexprs IS NOT NULL OR pg_get_indexdef(indexrelid) ~ 'NULLS NOT DISTINCT' AS counts_nulls
+        FROM pg_index JOIN tree ON indrelid = member WHERE indisunique OR indisexclusion)
+      SELECT relname, %s, %s, ARRAY(
+          SELECT lower(attname) FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+          WHERE attrelid = indrelid AND attnum = ANY (equals)
+            AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ '^(nextval|\\w*uuid\\w*)[(]')),
+        ARRAY(SELECT lower(attname) FROM pg_attribute WHERE attrelid = indrelid AND (attnum = ANY (places)
+          OR terms ~ (':varattno (0|' || attnum || ') ') OR counts_nulls AND attname = 'ctid'))
+      FROM indexes JOIN pg_class ON pg_class.oid = indexrelid
+        LEFT JOIN pg_constraint k ON conindid = indexrelid AND contype <> 'f'
+      WHERE NOT relispartition OR indrelid = ?::int8::oid ORDER BY 1"""
+          .formatted(TREE, COLUMNS.formatted("indrelid", "equals"), DEFERRABLE);
+
+  private static final String FOREIGN =
+      """
+      %s SELECT conname, %s, %s, %s, cn.nspname, c.relname, pn.nspname, p.relname,
+        confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r') FROM pg_constraint k
+        JOIN pg_class c ON c.oid = %s JOIN pg_namespace cn ON cn.oid = c.relnamespace
+        JOIN pg_class p ON p.oid = %s JOIN pg_namespace pn ON pn.oid = p.relnamespace
+      WHERE contype = 'f' AND conparentid = 0 AND (conrelid IN (TABLE tree) OR confrelid IN (TABLE tree)) ORDER BY 1"""
+          .formatted(
+              TREE,
+              PAIRED_COLUMNS.formatted("conrelid", "conkey"),
+              DEFERRABLE,
+              PAIRED_COLUMNS.formatted("confrelid", "confkey"),
+              ROOT.formatted("conrelid"),
+              ROOT.formatted("confrelid"));
+
+  private static final String ROUTINES =
+      """
+      SELECT nspname, proname, COALESCE(proargnames, '{}'), %s
+      FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+      WHERE proname IN (%s) AND prokind IN ('f', 'p')
+        AND nspname NOT IN ('pg_catalog', 'information_schema')""";
+
+  /**
+   * A foreign key has triggers on both of its tables, and a view is a rule. A function that is
+   * replaced gets new dependencies, which show even where pg_proc may not be read.
+   */
+  private static final String OUTLINES =
+      """
+      SELECT (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname, concat(c.oid,
+        ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND (indisunique OR indisexclusion) ORDER BY 1),
+        ARRAY(SELECT concat(oid, '/', ARRAY(SELECT xmin FROM pg_depend WHERE classid = 'pg_proc'::regclass
+            AND objid = tgfoid AND refclassid = 'pg_namespace'::regclass))
+          FROM pg_trigger WHERE tgrelid = c.oid ORDER BY oid),
+        ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid ORDER BY oid))
+      FROM pg_class c WHERE c.oid = ANY (ARRAY(%s))""";
+
+  private static final String OUTLINES_OF_TREE = OUTLINES.formatted(TREE + " TABLE tree");
+
+  /** Not the server's own, nor those that the transaction may have made, which no search sees. */
+  private static final String OUTLINES_OF_WRITTEN =
+      OUTLINES.formatted(
+              """
+              SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384
+                AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
+              GROUP BY relation HAVING every(mode = 'RowExclusiveLock')""")
+          + " AND relkind IN ('r', 'p', 'v') AND relpersistence <> 't'";
+
+  /** The first who waits for a row holds a lock on its tuple. */
+  private static final String QUEUE_FOR_ROW =
+      """
+      SELECT bool_or(locktype = 'tuple') AND NOT bool_or(%s)
+      FROM pg_locks JOIN pg_class c ON c.oid = relation WHERE %s AND relname = ANY (?::text[])"""
+          .formatted(Postgres.KEEPS_WRITERS_OUT, Postgres.IN_THIS_DATABASE);
+
+  /**
+   * @param oid that of its root
+   * @param uniqueFrom the top of the tree whose unique keys a write can meet. No such key is
+   *     inherited, except by a partition
+   */
+  private record Found(
+      long oid, Name name, Optional<String> view, List<String> columns, long uniqueFrom) {}
+
+  @Override
+  public List<Table> tables(Connection connection, Name name, String home) throws SQLException {
+    boolean mayBeOffPath = !home.isEmpty() || !name.schema().isEmpty();
+    List<Table> tables = new ArrayList<>();
+    for (Found found :
+        Sql.query(
+            connection,
+            TABLES,
+            List.of(name.name(), name.name(), name.schema(), mayBeOffPath),
+            row ->
+                new Found(
+                    row.getLong(1),
+                    nameAt(row, 2),
+                    Optional.ofNullable(row.getString(4)),
+                    listAt(row, 5),
+                    row.getLong(6)))) {
+      // They are read first, so that a change in between shows as one.
+      Map<Name, String> outlines = new HashMap<>();
+      Sql.queue(
+          connection,
+          readingOutlines(Step.of(OUTLINES_OF_TREE, List.of(found.oid)), outlines::putAll));
+      Sql.Reply<List<Routine>> programs =
+          Sql.queryLater(
+              connection,
+              PROGRAMS,
+              List.of(found.oid),
+              row ->
+                  new Routine(
+                      new Name(found.name.schema(), row.getString(1)),
+                      List.of(),
+                      row.getString(2),
+                      row.getBoolean(3)));
+      List<Key> keys = keysOf(connection, found);
+      tables.add(new Table(found.name, found.columns, keys, programs.get(), found.view, outlines));
+    }
+    return tables;
+  }
+
+  private static List<Key> keysOf(Connection connection, Found table) throws SQLException {
+    List<Key> keys = new ArrayList<>();
+    keys.addAll(
+        Sql.query(
+            connection,
+            UNIQUE,
+            List.of(table.uniqueFrom, table.uniqueFrom),
+            row ->
+                new Key(
+                    table.name,
+                    row.getString(1),
+                    listAt(row, 2),
+                    null,
+                    List.of(),
+                    listAt(row, 4),
+                    /* cascades= */ false,
+                    row.getString(3),
+                    listAt(row, 5))));
+    keys.addAll(
+        Sql.query(
+            connection,
+            FOREIGN,
+            List.of(table.oid),
+            row ->
+                new Key(
+                    nameAt(row, 5),
+                    row.getString(1),
+                    listAt(row, 2),
+                    nameAt(row, 7),
+                    listAt(row, 4),
+                    List.of(),
+                    row.getBoolean(9),
+                    row.getString(3),
+                    listAt(row, 2))));
+    return keys;
+  }
+
+  @Override
+  public List<Routine> routines(Connection connection, List<Name> names, String home)
+      throws SQLException {
+    List<String> twice = new ArrayList<>();
+    names.forEach(it -> twice.addAll(List.of(it.name(), it.name())));
+    return Sql.query(
+        connection,
+        ROUTINES.formatted(BODY, Sql.repeat("?::name, lower(?)::name", names.size())),
+        twice,
+        row -> new Routine(nameAt(row, 1), listAt(row, 3), row.getString(4)));
+  }
+
+  @Override
+  public boolean isConflict(SQLException rejection) {
+    return Throwables.getCausalChain(rejection).stream()
+        .anyMatch(
+            it ->
+                it instanceof SQLException sql
+                    && CONFLICTS.contains(String.valueOf(sql.getSQLState())));
+  }
+
+  @Override
+  public Optional<Step> askWritten(WrittenCheck check) {
+    return Optional.of(readingOutlines(Step.of(OUTLINES_OF_WRITTEN), check));
+  }
+
+  private static Step readingOutlines(Step query, WrittenCheck check) {
+    Map<Name, String> outlines = new HashMap<>();
+    return query
+        .eachRow(row -> outlines.put(nameAt(row, 1), row.getString(3)))
+        .then((rows, rowsMet) -> check.check(outlines));
+  }
+
+  @Override
+  public Optional<Name> tableOfDuplicate(SQLException failure) {
+    ServerErrorMessage said = Postgres.serverMessageOf(failure);
+    if (said == null || !DUPLICATES.contains(String.valueOf(said.getSQLState()))) {
+      return Optional.empty();
+    }
+    String schema = said.getSchema();
+    String table = said.getTable();
+    return schema == null || table == null || schema.startsWith("pg_")
+        ? Optional.empty()
+        : Optional.of(new Name(schema, table));
+  }
+
+  @Override
+  public boolean hasQueueForRow(Connection connection, Set<String> tables) throws SQLException {
+    return Sql.text(connection, QUEUE_FOR_ROW, (Object) tables.toArray(String[]::new)).equals("t");
+  }
+
+  private static Name nameAt(ResultSet row, int column) throws SQLException {
+    return new Name(row.getString(column), row.getString(column + 1));
+  }
+
+  private static List<String> listAt(ResultSet row, int column) throws SQLException {
+    return List.of((String[]) row.getArray(column).getArray());
+  }
+}

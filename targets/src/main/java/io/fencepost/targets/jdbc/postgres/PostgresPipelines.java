@@ -1,0 +1,207 @@
+package io.fencepost.targets.jdbc.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fencepost.targets.jdbc.session.DuplexSocket;
+import io.fencepost.targets.jdbc.session.Pipeline;
+import io.fencepost.targets.jdbc.session.Step;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.BaseStatement;
+import org.postgresql.core.Field;
+import org.postgresql.core.NativeQuery;
+import org.postgresql.core.Oid;
+import org.postgresql.core.ParameterList;
+import org.postgresql.core.Parser;
+import org.postgresql.core.Query;
+import org.postgresql.core.QueryExecutor;
+import org.postgresql.core.ResultCursor;
+import org.postgresql.core.ResultHandlerBase;
+import org.postgresql.core.Tuple;
+import org.postgresql.core.v3.QueryExecutorImpl;
+import org.postgresql.jdbc.PgArray;
+
+/**
+ * Sends one connection's pipelines. JDBC has no batch of different statements with parameters and
+ * results, so this uses the layer of the driver beneath it. See journal/pipelines.md.
+ */
+final class PostgresPipelines {
+  /** A parameter to which the server gives the type that its place needs. */
+  record Untyped(@Nullable String text) {}
+
+  /** With this many repeats, each statement is parsed once, under a name that ends with the run. */
+  private static final int REPEATS_WORTH_NAMES = 4;
+
+  /**
+   * The driver stops to wait whenever this guess reaches 64 KB, which is every 256 statements, lest
+   * it jam. A {@link DuplexSocket} cannot, and no setting tells the driver so.
+   */
+  private static final VarHandle UNREAD_BYTES = unreadBytes();
+
+  private final BaseConnection connection;
+  private final QueryExecutor executor;
+
+  PostgresPipelines(Connection made) throws SQLException {
+    connection = made.unwrap(BaseConnection.class);
+    executor = connection.getQueryExecutor();
+  }
+
+  void send(List<String> opening, Pipeline pipeline) throws SQLException {
+    List<NativeQuery> statements = new ArrayList<>();
+    for (String sql : opening) {
+      statements.addAll(parse(sql));
+    }
+    Map<String, List<NativeQuery>> parsed = new HashMap<>();
+    Map<Integer, Step> byLastStatement = new HashMap<>();
+    for (Step step : pipeline.steps()) {
+      if (!parsed.containsKey(step.sql())) {
+        parsed.put(step.sql(), parse(step.sql()));
+      }
+      statements.addAll(requirePlaceForEach(step.parameters(), parsed.get(step.sql())));
+      byLastStatement.put(statements.size() - 1, step);
+    }
+    Query all = executor.wrap(statements);
+    boolean isNamed = pipeline.steps().size() - parsed.size() >= REPEATS_WORTH_NAMES;
+    if (isNamed) {
+      shareRepeats(requireNonNull(all.getSubqueries()));
+    }
+    ParameterList parameters = all.createParameterList();
+    int index = 0;
+    for (Step step : pipeline.steps()) {
+      for (Object value : step.parameters()) {
+        bind(parameters, ++index, value);
+      }
+    }
+    int flags =
+        QueryExecutor.QUERY_NO_BINARY_TRANSFER | (isNamed ? 0 : QueryExecutor.QUERY_ONESHOT);
+    try (Statement owner = connection.createStatement()) {
+      Answers answers = new Answers(pipeline, byLastStatement, owner.unwrap(BaseStatement.class));
+      UNREAD_BYTES.set(executor, Integer.MIN_VALUE);
+      DuplexSocket.pipelined(() -> executor.execute(all, parameters, answers, 0, 0, flags));
+    } finally {
+      // The driver drops the names with its next statement, and so within this transaction.
+      all.close();
+    }
+  }
+
+  private List<NativeQuery> parse(String sql) throws SQLException {
+    boolean standardStrings = executor.getStandardConformingStrings();
+    return Parser.parseJdbcSql(
+        Parser.replaceProcessing(sql, true, standardStrings),
+        standardStrings,
+        /* withParameters= */ true,
+        /* splitStatements= */ true,
+        /* isBatchedReWriteConfigured= */ false,
+        /* quoteReturningIdentifiers= */ true);
+  }
+
+  /** They are numbered through the pipeline, so one too few would shift those of all the rest. */
+  private static List<NativeQuery> requirePlaceForEach(List<?> parameters, List<NativeQuery> parsed)
+      throws SQLException {
+    int places = parsed.stream().mapToInt(it -> it.bindPositions.length).sum();
+    if (places != parameters.size() || parsed.isEmpty()) {
+      throw new SQLException(
+          "A statement has %d places for its %d parameters.".formatted(places, parameters.size()));
+    }
+    return parsed;
+  }
+
+  private static void shareRepeats(Query[] statements) {
+    Map<String, Query> firsts = new HashMap<>();
+    for (int i = 0; i < statements.length; i++) {
+      statements[i] =
+          firsts.merge(statements[i].getNativeSql(), statements[i], (first, it) -> first);
+    }
+  }
+
+  private void bind(ParameterList parameters, int index, Object value) throws SQLException {
+    if (value instanceof Untyped untyped) {
+      if (untyped.text() == null) {
+        parameters.setNull(index, Oid.UNSPECIFIED);
+      } else {
+        parameters.setStringParameter(index, untyped.text(), Oid.UNSPECIFIED);
+      }
+    } else if (value instanceof String[]) {
+      parameters.setBinaryParameter(index, bytesOf("text", value), Oid.TEXT_ARRAY);
+    } else if (value instanceof long[]) {
+      parameters.setBinaryParameter(index, bytesOf("int8", value), Oid.INT8_ARRAY);
+    } else if (value instanceof Long || value instanceof Integer) {
+      parameters.setLiteralParameter(
+          index, value.toString(), value instanceof Long ? Oid.INT8 : Oid.INT4);
+    } else if (value instanceof Boolean) {
+      parameters.setLiteralParameter(index, value.toString(), Oid.BOOL);
+    } else {
+      parameters.setStringParameter(index, (String) value, Oid.VARCHAR);
+    }
+  }
+
+  private byte[] bytesOf(String type, Object array) throws SQLException {
+    return requireNonNull(((PgArray) connection.createArrayOf(type, array)).toBytes());
+  }
+
+  private static VarHandle unreadBytes() {
+    try {
+      return MethodHandles.privateLookupIn(QueryExecutorImpl.class, MethodHandles.lookup())
+          .findVarHandle(QueryExecutorImpl.class, "estimatedReceiveBufferBytes", int.class);
+    } catch (ReflectiveOperationException changed) {
+      throw new LinkageError("This is not the PostgreSQL driver that Fencepost needs.", changed);
+    }
+  }
+
+  /** Each statement gives either rows or a count. After an error the server skips the rest. */
+  private static final class Answers extends ResultHandlerBase {
+    private final Pipeline pipeline;
+    private final Map<Integer, Step> byLastStatement;
+    private final BaseStatement owner;
+    private int next;
+
+    Answers(Pipeline pipeline, Map<Integer, Step> byLastStatement, BaseStatement owner) {
+      this.pipeline = pipeline;
+      this.byLastStatement = byLastStatement;
+      this.owner = owner;
+    }
+
+    @Override
+    public void handleResultRows(
+        Query query, Field[] fields, List<Tuple> rows, @Nullable ResultCursor cursor) {
+      try {
+        answer(owner.createResultSet(query, fields, rows, cursor), rows.size());
+      } catch (SQLException failure) {
+        pipeline.failed(failure);
+      }
+    }
+
+    @Override
+    public void handleCommandStatus(String status, long rowsMet, long insertedOid) {
+      answer(null, rowsMet);
+    }
+
+    @Override
+    public void handleError(SQLException error) {
+      pipeline.failed(error);
+    }
+
+    @Override
+    public void handleWarning(SQLWarning notice) {
+      // A trigger may raise one for each row, and nobody reads them.
+    }
+
+    private void answer(@Nullable ResultSet rows, long rowsMet) {
+      Step step = byLastStatement.get(next++);
+      if (step != null) {
+        pipeline.answered(step, rows, rowsMet);
+      }
+    }
+  }
+}

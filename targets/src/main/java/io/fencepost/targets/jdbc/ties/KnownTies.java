@@ -1,0 +1,146 @@
+package io.fencepost.targets.jdbc.ties;
+
+import io.fencepost.protocol.ColumnMapping;
+import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.targets.DatabaseSpec;
+import io.fencepost.targets.jdbc.Dialect;
+import io.fencepost.targets.jdbc.FailureKind;
+import io.fencepost.targets.jdbc.ties.KeyCatalogue.Name;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A database's {@link Ties}, looked up anew now and then, and whenever something has gone wrong.
+ * Its threads share it, and may race.
+ */
+public final class KnownTies {
+  private static final long VALID_NANOS = 10_000_000_000L;
+
+  /** True conflicts keep coming, and must not have the catalogue searched each time. */
+  private static final long TRUSTED_NANOS = 1_000_000_000L;
+
+  private record Known(Ties ties, long sinceNanos) {}
+
+  private final Dialect dialect;
+  private final KeyCatalogue catalogue;
+  private final Backstop backstop;
+  private final List<SqlSketch.Written> own = new ArrayList<>();
+  private final List<String> statements;
+  private final JdbcOptions options;
+  private volatile @Nullable Known known;
+  private volatile long busyNanos = System.nanoTime();
+  private volatile String whyOrdered = "";
+
+  public KnownTies(Dialect dialect, JdbcOptions options) {
+    this.dialect = dialect;
+    catalogue = dialect.inspector().keys();
+    backstop = new Backstop(catalogue, DatabaseSpec.fenceTable(options));
+    own.add(SqlSketch.Written.byKey(DatabaseSpec.fenceTable(options), "entity", Set.of()));
+    if (options.hasColumns()) {
+      ColumnMapping mapping = options.getColumns();
+      own.add(
+          SqlSketch.Written.byKey(
+              mapping.getTable(), mapping.getKeyColumn(), mapping.getFieldsMap().keySet()));
+    }
+    statements = List.of(options.getStatements().getWrite(), options.getStatements().getDelete());
+    this.options = options;
+  }
+
+  /** As of the last search, which a delivery made. Empty if the database is not ordered. */
+  public String whyOrdered() {
+    return whyOrdered;
+  }
+
+  /**
+   * As {@link #get}. Several writes after a quiet spell may begin a backlog, and the tables may
+   * have been altered in that pause or outage.
+   */
+  public Ties forBatch(Connection connection, int writes) throws SQLException {
+    if (writes > 1) {
+      if (System.nanoTime() - busyNanos > TRUSTED_NANOS) {
+        forget();
+      }
+      busyNanos = System.nanoTime();
+    }
+    return get(connection);
+  }
+
+  /** It is called between transactions, and leaves none open. */
+  Ties get(Connection connection) throws SQLException {
+    Known last = known;
+    return last == null || System.nanoTime() - last.sinceNanos > VALID_NANOS
+        ? renew(connection, Map.of())
+        : last.ties;
+  }
+
+  /**
+   * As {@link #get}, by a new search.
+   *
+   * @param unforeseen as {@link Backstop#unforeseenBy} gives it
+   */
+  public Ties renew(Connection connection, Map<Name, String> unforeseen) throws SQLException {
+    Ties ties = search(connection, unforeseen);
+    connection.rollback();
+    known = new Known(ties, System.nanoTime());
+    whyOrdered = ties.why();
+    return ties;
+  }
+
+  public Backstop backstop() {
+    return backstop;
+  }
+
+  /** If so, a time-out that names no row was in that queue, whatever other table is locked. */
+  public boolean hasQueueForRow(Connection connection, Ties ties) throws SQLException {
+    return catalogue.hasQueueForRow(connection, backstop.namesOfWritten(ties));
+  }
+
+  /** A catalogue that is kept from this account stops no delivery. */
+  public Ties search(Connection connection) throws SQLException {
+    return search(connection, Map.of());
+  }
+
+  private Ties search(Connection connection, Map<Name, String> unforeseen) throws SQLException {
+    try {
+      Ties found =
+          backstop.complete(
+              new TieSearch(catalogue, connection)
+                  .run(own, statements, options.getEventsMap().values()),
+              unforeseen);
+      return options.getIndependentEntities() ? found.withoutDoubts() : found;
+    } catch (SQLException failure) {
+      if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {
+        throw failure;
+      }
+      return Ties.UNKNOWN;
+    }
+  }
+
+  /** Empty if any update may be tied to any other. */
+  public Optional<TyingFields> tyingFields(Ties ties) {
+    return ties.tying()
+        .filter(columns -> ties.doubts().isEmpty() && !options.hasStatements())
+        .flatMap(columns -> TyingFields.of(columns, options.getColumns()));
+  }
+
+  /** The tables may be others by the time that the database is back. */
+  public void forget() {
+    known = null;
+  }
+
+  /** Returns whether a key refused the write. That key may be a new one. */
+  public boolean noteIfConflict(SQLException rejection) {
+    Known last = known;
+    boolean isConflict = catalogue.isConflict(rejection);
+    if (isConflict && last != null && System.nanoTime() - last.sinceNanos > TRUSTED_NANOS) {
+      forget();
+    }
+    return isConflict;
+  }
+}
