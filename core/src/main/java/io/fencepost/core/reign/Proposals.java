@@ -219,7 +219,7 @@ final class Proposals implements ProgressLog, MarkLog {
     while (nowNanos >= dueNanos()) {
       propose(waiting.removeFirst(), nowNanos);
     }
-    return inFlight.isEmpty() ? Math.min(dueNanos(), idleEntryNanos) : dueNanos();
+    return inFlight.isEmpty() && waiting.isEmpty() ? idleEntryNanos : dueNanos();
   }
 
   void replayed(long sequence) {

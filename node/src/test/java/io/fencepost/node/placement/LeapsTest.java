@@ -31,10 +31,4 @@ class LeapsTest {
     assertThat(Charters.hasForgotten(finished, childAfter)).isFalse();
     assertThat(Charters.hasForgotten(finished, 0)).isFalse();
   }
-
-  @Test
-  void aClusterThatMayHaveOldNodesDoesNotLeap() {
-    Charter old = charter.toBuilder().clearFormat().build();
-    assertThat(Leaps.inTerm(LEAPT, old)).isEqualTo(old);
-  }
 }

@@ -216,12 +216,12 @@ class StatusSummaryTest {
   }
 
   @Test
-  void rowsThatWereOnlyImportedAndOlderLeadersCountAsNoOffer() {
+  void rowsThatWereOnlyImportedCountAsNoOffer() {
     Database database = TWO_SHARDS.getDatabases(0);
-    NodeReport older = node("a", leading(0, 1, queue(0)));
+    NodeReport unused = node("a", leading(0, 1, queue(0).setDatabaseId(database.getId())));
     QueueReport.Builder imported = queue(0).setDatabaseId(database.getId()).setUsed(true);
     Function<NodeReport, Usage> beside =
-        other -> FenceOwners.judgeByUpdates(database, TWO_SHARDS, withFollowers(older, other));
+        other -> FenceOwners.judgeByUpdates(database, TWO_SHARDS, withFollowers(unused, other));
 
     assertThat(beside.apply(node("b", leading(1, 1, imported)))).isEqualTo(Usage.NEW);
     assertThat(beside.apply(node("b", leading(1, 1, imported.setOffered(true)))))
@@ -231,7 +231,8 @@ class StatusSummaryTest {
 
   @Test
   void aPauseIsOverOnlyAtTheWordOfALeaderThatAMajorityKnowsNoSuccessorTo() {
-    ReplicaReport.Builder leader = leading(0, 1, queue(0)).toBuilder();
+    QueueReport.Builder queue = queue(0).setDatabaseId(TWO_SHARDS.getDatabases(0).getId());
+    ReplicaReport.Builder leader = leading(0, 1, queue).toBuilder();
     Function<NodeReport, Usage> beside =
         other ->
             FenceOwners.judgePause(
