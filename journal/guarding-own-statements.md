@@ -14,4 +14,4 @@ The reads travel in the delivery's [pipeline](pipelines.md), behind a savepoint 
 The first measurement had the guard fifty times faster, which led to [an older fault](bugs/notes-of-statements-miss-their-rows.md).
 `"unguarded": true` gives that back, and is for a `read` whose result changes by itself.
 
-**What is left.** `read` locks nothing. Under `READ COMMITTED`, a write can wait for another's open transaction, and then overwrite it. Raising the isolation, as repairs do, would change what the department's procedures see, which the manual promises not to do. Never waiting for a lock would starve a procedure that takes one on purpose. Neither was built.
+**A change during the delivery.** `read` locks nothing, so under `READ COMMITTED` a write could wait for another's open transaction, and then overwrite it. [A third read](bugs/MC1-change-during-a-delivery-is-overwritten.md) closes that.

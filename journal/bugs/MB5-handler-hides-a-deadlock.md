@@ -9,6 +9,6 @@
 **Fix.** On PostgreSQL, doubt begins just below a second. On MariaDB a savepoint is set before the first write, and released before the commit. If it is gone, the transaction is run again as after a deadlock.
 A procedure's own `COMMIT` takes the savepoint too. The manual forbids it, but a rollback would then drop whatever followed it, so the fence's tokens are asked which of the two it was.
 
-**What is left.** PostgreSQL leaves no trace but the time. So a deadlock stays hidden if `deadlock_timeout` was lowered, or in a single update while the wait is lengthened for slow ones.
+That left PostgreSQL's deadlocks hidden if `deadlock_timeout` was lowered, or while the wait is lengthened for slow updates, which is [MC2](MC2-early-deadlock-stays-hidden.md).
 
 **Test.** `HiddenRollbackTest`, `HiddenTimeOutTest`, and the cases MB4 and MB5.

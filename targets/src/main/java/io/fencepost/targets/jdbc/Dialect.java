@@ -11,7 +11,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.function.LongConsumer;
 
 /** All that differs between one kind of server and another. */
 public interface Dialect {
@@ -197,6 +199,22 @@ public interface Dialect {
 
   /** How long a transaction waits for a locked row, unless it is told otherwise. */
   long lockWaitNanos();
+
+  /**
+   * Queues the question how long this transaction must wait for a lock to be told of a deadlock.
+   * There is no answer where a hidden deadlock leaves another trace than its time.
+   */
+  default void askForDeadlockNanos(Connection connection, LongConsumer answer) {}
+
+  /** Whether the transaction of the session with that mark is open, and waits for no lock. */
+  default boolean isAtWork(Connection another, String mark) throws SQLException {
+    return false;
+  }
+
+  /** A query whose answer changes with every commit on the server, if there is one. */
+  default Optional<String> queryOfCommits() {
+    return Optional.empty();
+  }
 
   /** From now on, this transaction waits that many times as long. With 0 it does not wait. */
   void waitForLocks(Connection connection, int waits) throws SQLException;

@@ -87,6 +87,13 @@ public final class OwnReads {
     return read;
   }
 
+  /** See {@link Dialect#queryOfCommits}. */
+  public Optional<Sql.Reply<List<String>>> askForCommits(Connection connection) {
+    return dialect
+        .queryOfCommits()
+        .map(sql -> Sql.queryLater(connection, sql, List.of(), row -> row.getString(1)));
+  }
+
   /** Tells its {@code read} from another. */
   public String hash() {
     return hash;

@@ -49,6 +49,12 @@ public interface RowChanges {
   default void readBackAgain() throws SQLException {}
 
   /**
+   * After the last write, where rows were judged without being locked. Fails as in a deadlock if
+   * another has committed a change to one since.
+   */
+  default void requireNoneChangedMeanwhile() throws SQLException {}
+
+  /**
    * After the last write. Returns what is to be noted of each entity, if anything is.
    *
    * @param passed the writes that have advanced their tokens, each entity's in order

@@ -97,6 +97,11 @@ final class Statements implements WriteStrategy {
   @Override
   public RowChanges changes(Connection connection, LockedTokens tokens, List<Write> writes)
       throws SQLException {
+    Optional<WrittenParts.Notes> notes =
+        keepsNotes() ? written.begin(connection, writes) : Optional.empty();
+    // The guard reads first, so that it also notices a change after any of the other reads.
+    ReadGuard guard =
+        reads != null && isGuarded ? new ReadGuard(connection, reads, notes, tokens, writes) : null;
     List<String> firsts =
         writes.stream()
             .filter(it -> it.getFirst() && tokens.of(it.getEntity()) == 0)
@@ -105,10 +110,6 @@ final class Statements implements WriteStrategy {
     Set<String> withRows =
         reads == null || firsts.isEmpty() ? Set.of() : reads.present(connection, firsts);
     Set<String> baseless = withoutImportedRow(connection, tokens, writes);
-    Optional<WrittenParts.Notes> notes =
-        keepsNotes() ? written.begin(connection, writes) : Optional.empty();
-    ReadGuard guard =
-        reads != null && isGuarded ? new ReadGuard(connection, reads, notes, tokens, writes) : null;
     return new RowChanges() {
       @Override
       public Set<String> doubted() {
@@ -175,6 +176,13 @@ final class Statements implements WriteStrategy {
       public void readBackAgain() throws SQLException {
         if (guard != null) {
           guard.readBackAgain();
+        }
+      }
+
+      @Override
+      public void requireNoneChangedMeanwhile() throws SQLException {
+        if (guard != null) {
+          guard.requireNoneChangedMeanwhile();
         }
       }
 

@@ -180,7 +180,9 @@ final class Attempt {
     if (!passed.isEmpty()) {
       anticipateCommit(rows);
       lastCheck.ifPresent(check -> Sql.queue(connection, check));
-      if (atomicity.hasEndedUnseen(connection) && !showsNoRollback(connection, advanced)) {
+      if (!atomicity.hasEndedUnseen(connection)) {
+        rows.requireNoneChangedMeanwhile();
+      } else if (!showsNoRollback(connection, advanced)) {
         throw new SQLException(
             "The transaction was rolled back, as in a deadlock, and a handler hid that.", "40001");
       }

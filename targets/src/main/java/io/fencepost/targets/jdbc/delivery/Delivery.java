@@ -407,6 +407,7 @@ public final class Delivery {
     } catch (RuntimeException | Error thrown) {
       recoverFromUnchecked(piece, attempt, thrown);
     } finally {
+      watch.end();
       onLastTry = -1;
       if (attempt.isInDoubt()) {
         answers.mayHaveCommitted(piece);
@@ -421,7 +422,7 @@ public final class Delivery {
             && turns.getFirst().split() != Suspects.Split.NEVER
             && probes.isDue(piece, !waitsForLocks);
     int waits = piece.size() == 1 ? shared.lockWaits().waitsOfOneWrite() : 1;
-    return new WaitWatch(dialect, waitsForLocks ? 1 : 0, isProbe ? 0 : waits);
+    return new WaitWatch(dialect, shared.lockWaits(), waitsForLocks ? 1 : 0, isProbe ? 0 : waits);
   }
 
   private Attempt.Manner manner() {

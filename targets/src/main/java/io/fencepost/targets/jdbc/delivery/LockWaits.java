@@ -18,6 +18,7 @@ public final class LockWaits {
   private volatile long behindCodeNanos = timedOutNanos;
   private volatile long slowUntilNanos = System.nanoTime();
   private volatile int waitsOfSlow = 1;
+  private volatile long deadlockNanos = Long.MAX_VALUE;
 
   /** Until something has, there may be nobody whom it would help not to wait. */
   private volatile boolean hasCommittedSince;
@@ -61,6 +62,15 @@ public final class LockWaits {
       waitsOfSlow = needed;
       slowUntilNanos = System.nanoTime() + SLOWNESS_NANOS;
     }
+  }
+
+  /** As {@link Dialect#askForDeadlockNanos} was last answered. */
+  long deadlockNanos() {
+    return deadlockNanos;
+  }
+
+  void noteDeadlockNanos(long nanos) {
+    deadlockNanos = nanos;
   }
 
   /** Takes the time of its longest statement. */

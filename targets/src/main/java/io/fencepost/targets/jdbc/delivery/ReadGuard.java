@@ -12,7 +12,10 @@ import io.fencepost.targets.jdbc.Entangled;
 import io.fencepost.targets.jdbc.LockedTokens;
 import io.fencepost.targets.jdbc.OwnReads;
 import io.fencepost.targets.jdbc.WrittenParts;
+import io.fencepost.targets.jdbc.session.SecondConnection;
+import io.fencepost.targets.jdbc.session.Session;
 import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Transactions;
 import io.fencepost.targets.jdbc.values.PartDigest;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -30,6 +33,9 @@ import java.util.Set;
  * journal/guarding-own-statements.md.
  */
 public final class ReadGuard {
+  private static final String NO_SECOND_READ =
+      "The read statement could not be run on a second connection, before the commit. A pooler must have a session to spare, and your statements must not lock readers out.";
+
   private record Refusal(long token, String why) {}
 
   /**
@@ -48,6 +54,11 @@ public final class ReadGuard {
   private final Map<String, String> lastSeen = new HashMap<>();
 
   private final Map<String, Write> lastWritten = new LinkedHashMap<>();
+
+  /** The hash of each row as it was when its update was judged. */
+  private final Map<String, String> judged = new HashMap<>();
+
+  private final Optional<Sql.Reply<List<String>>> commitsBefore;
 
   /** Reads the rows that the writes may change. Their tokens are locked already. */
   public ReadGuard(
@@ -69,6 +80,7 @@ public final class ReadGuard {
                   .toList())
           .ifPresent(it -> due.put(it.write().getEntity(), it));
     }
+    commitsBefore = due.isEmpty() ? Optional.empty() : reads.askForCommits(connection);
     reads.queue(
         connection,
         List.copyOf(due.keySet()),
@@ -117,6 +129,38 @@ public final class ReadGuard {
     readBack(List.copyOf(lastWritten.values()));
   }
 
+  /**
+   * Under READ COMMITTED a write goes on from whatever was committed since its row was judged. What
+   * it has replaced is locked by now, and another connection still sees just that.
+   */
+  public void requireNoneChangedMeanwhile() throws SQLException {
+    List<String> written = lastWritten.keySet().stream().filter(judged::containsKey).toList();
+    if (written.isEmpty()
+        || Transactions.of(connection).isolation() != Session.Isolation.LATEST
+        || hasNobodyCommitted()) {
+      return;
+    }
+    Sql.flush(connection);
+    Map<String, String> committed =
+        SecondConnection.beside(connection).await(it -> hashesOf(it, written), NO_SECOND_READ);
+    if (!judged.entrySet().containsAll(committed.entrySet())) {
+      throw new SQLException("Someone else has changed the row while it was written.", "40001");
+    }
+  }
+
+  private boolean hasNobodyCommitted() throws SQLException {
+    return commitsBefore.isPresent()
+        && reads.askForCommits(connection).orElseThrow().get().equals(commitsBefore.get().get());
+  }
+
+  private Map<String, String> hashesOf(Connection another, List<String> entities)
+      throws SQLException {
+    Map<String, String> hashes = new HashMap<>();
+    reads.queue(another, entities, (entity, row) -> hashes.put(entity, ReadBack.hashOf(row)));
+    Sql.flush(another);
+    return hashes;
+  }
+
   private Optional<Due> dueAmong(List<Write> following) {
     Optional<ReadBack> readBack = following.stream().findFirst().flatMap(this::readBackBefore);
     Write next =
@@ -150,7 +194,9 @@ public final class ReadGuard {
       note(write, row); // It runs no statement if the row is right already.
       return;
     }
-    lastSeen.put(write.getEntity(), ReadBack.hashOf(row));
+    String hash = ReadBack.hashOf(row);
+    judged.put(write.getEntity(), hash);
+    lastSeen.put(write.getEntity(), hash);
     if (isAnothers(due, row)) {
       String why =
           row.isEmpty()

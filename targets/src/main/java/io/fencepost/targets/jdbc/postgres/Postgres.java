@@ -34,7 +34,9 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.function.LongConsumer;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -408,6 +410,24 @@ public record Postgres(String url, String code) implements Dialect {
   @Override
   public long lockWaitNanos() {
     return LOCK_TIMEOUT_MILLIS * 1_000_000L;
+  }
+
+  @Override
+  public void askForDeadlockNanos(Connection connection, LongConsumer answer) {
+    Sql.queue(
+        connection,
+        Step.of("SELECT date_part('epoch', current_setting('deadlock_timeout')::interval)")
+            .eachRow(row -> answer.accept((long) (row.getDouble(1) * 1e9))));
+  }
+
+  @Override
+  public boolean isAtWork(Connection another, String mark) throws SQLException {
+    return Sql.text(another, PostgresSession.HOLDS_ALL_IT_WANTS, mark).equals("t");
+  }
+
+  @Override
+  public Optional<String> queryOfCommits() {
+    return Optional.of("SELECT txid_current_snapshot()::text");
   }
 
   /** A time-out of 0 would mean none. */

@@ -26,6 +26,10 @@ final class PostgresSession implements Session {
       "(SELECT pid, objid::text AS mark FROM pg_locks WHERE locktype = 'advisory' AND classid = %s AND objsubid = 2) AS marked"
           .formatted(LOCK_CLASS);
 
+  /** Of the transaction with the given mark. It is NULL if there is none. */
+  static final String HOLDS_ALL_IT_WANTS =
+      "SELECT bool_and(granted) FROM %s JOIN pg_locks USING (pid) WHERE mark = ?".formatted(MARKED);
+
   /**
    * One that waits for its client, or works through a pipeline, has not heard that the connection
    * is gone. Ending a commit that waits for a standby would only make room for the next.

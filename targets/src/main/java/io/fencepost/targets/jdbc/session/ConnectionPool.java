@@ -82,7 +82,11 @@ public final class ConnectionPool implements AutoCloseable {
   private final AtomicLong trustedSinceNanos = new AtomicLong(System.nanoTime());
 
   public ConnectionPool(Dialect dialect, JdbcOptions options, int size) {
-    logins = new Logins(dialect, options, Ticker.systemTicker());
+    this(new Logins(dialect, options, Ticker.systemTicker()), size);
+  }
+
+  ConnectionPool(Logins logins, int size) {
+    this.logins = logins;
     places = new ConnectionPlaces(size);
     GenericObjectPoolConfig<Pooled> config = new GenericObjectPoolConfig<>();
     config.setMaxTotal(-1);

@@ -1,7 +1,9 @@
 package io.fencepost.targets.jdbc.session;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.LoginTurn;
 import io.fencepost.targets.NotStamped;
 import io.fencepost.targets.jdbc.Dialect;
@@ -10,6 +12,7 @@ import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -46,11 +49,29 @@ public final class DatabaseCalls implements AutoCloseable {
   private final ConnectionPool connections;
   private final ThreadPoolExecutor threads;
 
+  /** The calls of the {@link SecondConnection}, unless these are those. */
+  private final Optional<DatabaseCalls> beside;
+
   public DatabaseCalls(Dialect dialect, Database database) {
+    this(dialect, database, new Logins(dialect, database.getJdbc(), Ticker.systemTicker()));
+  }
+
+  private DatabaseCalls(Dialect dialect, Database database, Logins logins) {
+    this(
+        dialect,
+        database.getName(),
+        logins,
+        sizeFor(database.getJdbc()),
+        Optional.of(
+            new DatabaseCalls(
+                dialect, database.getName() + "-second", logins, 1, Optional.empty())));
+  }
+
+  private DatabaseCalls(
+      Dialect dialect, String name, Logins logins, int size, Optional<DatabaseCalls> beside) {
     this.dialect = dialect;
-    int wanted = database.getJdbc().getConnections();
-    int size = wanted == 0 ? DEFAULT_CONNECTIONS : wanted;
-    connections = new ConnectionPool(dialect, database.getJdbc(), size);
+    this.beside = beside;
+    connections = new ConnectionPool(logins, size);
     threads =
         new ThreadPoolExecutor(
             size,
@@ -59,10 +80,18 @@ public final class DatabaseCalls implements AutoCloseable {
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(MAX_WAITING),
             new ThreadFactoryBuilder()
-                .setNameFormat("jdbc-" + database.getName() + "-%d")
+                .setNameFormat("jdbc-" + name + "-%d")
                 .setDaemon(true)
                 .build());
     threads.allowCoreThreadTimeOut(true);
+  }
+
+  /** Where the second connection is in regular use, it is one of those that are allowed. */
+  private static int sizeFor(JdbcOptions options) {
+    int allowed = options.getConnections() == 0 ? DEFAULT_CONNECTIONS : options.getConnections();
+    boolean isGuarded =
+        !options.getStatements().getRead().isBlank() && !options.getStatements().getUnguarded();
+    return isGuarded ? Math.max(1, allowed - 1) : allowed;
   }
 
   public int connections() {
@@ -114,6 +143,7 @@ public final class DatabaseCalls implements AutoCloseable {
   public void close() {
     threads.shutdown();
     inBackground(connections::close);
+    beside.ifPresent(DatabaseCalls::close);
   }
 
   /** For rare work that a frozen server can hold up. */
@@ -139,6 +169,7 @@ public final class DatabaseCalls implements AutoCloseable {
       } catch (SQLException | RuntimeException | Error failure) {
         if (wasConnected) {
           connections.distrust();
+          beside.ifPresent(it -> it.connections.distrust());
         }
         if (!(wasConnected && mayRetry && isPassing(failure))) {
           call.completeExceptionally(failure);
@@ -153,6 +184,7 @@ public final class DatabaseCalls implements AutoCloseable {
   private <T> T runOn(Connection connection, Work<T> work, CompletableFuture<T> call)
       throws SQLException {
     cutIfLate(Transactions.of(connection), call);
+    beside.map(SecondConnection::new).ifPresent(Transactions.of(connection)::setSecond);
     try {
       T result = work.run(connection);
       if (Transactions.of(connection).isInSnapshot()) {

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import com.google.common.reflect.AbstractInvocationHandler;
 import com.google.common.reflect.Reflection;
@@ -43,6 +45,7 @@ public final class Transactions extends AbstractInvocationHandler {
   private Isolation least = Isolation.LATEST;
   private Isolation isolation = Isolation.LATEST;
   private @Nullable Pipeline failed;
+  private @Nullable SecondConnection second;
   private long longestNanos;
   private boolean isUnderWay;
   private boolean isSpoiled;
@@ -98,6 +101,14 @@ public final class Transactions extends AbstractInvocationHandler {
   /** For what it knows. Nothing may be sent on it directly. */
   public Session session() {
     return session;
+  }
+
+  void setSecond(SecondConnection beside) {
+    second = beside;
+  }
+
+  SecondConnection second() {
+    return requireNonNull(second);
   }
 
   public boolean isInSnapshot() {

@@ -6,15 +6,21 @@ import static io.fencepost.targets.jdbc.EventStatementsTest.charge;
 import static io.fencepost.targets.jdbc.EventStatementsTest.onlyEvents;
 import static io.fencepost.targets.jdbc.EventStatementsTest.withPart;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.SeenRows;
 import io.fencepost.protocol.WithheldFields;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.jdbc.OnEachServer;
 import io.fencepost.targets.jdbc.Server;
+import io.fencepost.targets.jdbc.session.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -95,6 +101,33 @@ class ReadGuardTest extends OnEachServer {
     allowed.setSeen(SeenRows.of(target.read(List.of("a"), true).join().get(0)));
     assertThat(verdicts(target, allowed.build(), put("a", 6, 5, "'phone':3")))
         .containsOnly(APPLIED);
+  }
+
+  /** The change is still open when the row is judged, and the write waits for it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "new"})
+  void aChangeThatIsCommittedDuringTheDeliveryIsKept(String entity) throws SQLException {
+    Target target = giving(FIELDS, "");
+    offer(target, put("a", 1, 0, "'phone':1"));
+    boolean isNew = entity.equals("new");
+    Write update = put(entity, 3, isNew ? 0 : 1, "'phone':2");
+    try (Connection clerk = server.process().connectAsAdmin()) {
+      clerk.setAutoCommit(false);
+      Sql.run(clerk, isNew ? "INSERT INTO patients (id, allergy) VALUES ('new', 'nuts')" : CHANGE);
+      CompletableFuture<List<Answer>> answers =
+          target.apply(List.of(put("b", 2, 0, "'phone':1"), isNew ? asFirst(update) : update));
+      String waiting =
+          server.either(
+              "SELECT 1 FROM pg_locks WHERE NOT granted",
+              "SELECT 1 FROM information_schema.processlist WHERE info LIKE 'INSERT INTO patients%' AND time_ms > 100");
+      await().pollInSameThread().until(() -> answers.isDone() || !Sql.ask(clerk, waiting).isEmpty());
+      clerk.commit();
+
+      assertThat(answers.join().get(0).getVerdict()).isEqualTo(APPLIED);
+    }
+    assertThat(allergies()).contains("nuts");
+    assertThat(verdicts(target, isNew ? asFirst(update) : update))
+        .containsExactly(isNew ? Answer.Verdict.UNADOPTED : ROW_CHANGED);
   }
 
   @Test
