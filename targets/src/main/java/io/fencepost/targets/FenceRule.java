@@ -27,10 +27,18 @@ public final class FenceRule {
    * The data token once that write is applied. It stays behind from a give-up until the next value.
    */
   public static long dataTokenAfter(Write write, long dataToken) {
-    boolean isGivenUp = write.getEventsCount() == 0 && !write.getRepair();
     boolean staysBehind =
-        write.getKind() == Write.Kind.TOKEN_ONLY && (isGivenUp || dataToken < write.getPrevious());
+        write.getKind() == Write.Kind.TOKEN_ONLY
+            && (givesUp(write) || dataToken < write.getPrevious());
     return staysBehind ? dataToken : write.getToken();
+  }
+
+  /** Whether it brings the token of an update that an operator has given up. */
+  public static boolean givesUp(Write write) {
+    return write.getKind() == Write.Kind.TOKEN_ONLY
+        && write.getEventsCount() == 0
+        && !write.getRepair()
+        && !write.getIsSuperseded();
   }
 
   /** Whether it is an update under the very token that the database has. */

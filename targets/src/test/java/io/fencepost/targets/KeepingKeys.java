@@ -72,7 +72,13 @@ public interface KeepingKeys {
   @Test
   default void everyRunThatARepairNotesAsLostIsToldExactly() {
     Target target = connectAs(new Owner(7, 1));
-    List<Run> runs = List.of(run(0, 1), run(5, 5 + (1 << 20)), run(1L << 40, (1L << 52) - 12_345));
+    List<Run> runs =
+        List.of(
+            run(0, 1),
+            run(1, 2).toBuilder().setPassedOver(true).setPartly(true).build(),
+            run(2, 4).toBuilder().setPassedOver(true).setUnsure(true).build(),
+            run(5, 5 + (1 << 20)),
+            run(1L << 40, (1L << 52) - 12_345));
     assertApplies(target, write("other", 1, 0));
     for (Run run : runs) {
       Write.Builder repair =

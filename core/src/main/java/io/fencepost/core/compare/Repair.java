@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.fencepost.core.request.KeyTraces;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.RepairTrace;
+import io.fencepost.protocol.RepairTrace.Run;
 import io.fencepost.protocol.Resumption;
 import io.fencepost.protocol.Write;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,6 +28,8 @@ public record Repair(
     ByteString value,
     List<Loss> losses,
     boolean skipsDeletion) {
+  /** A database reads an entity's runs one after another, so more are told as one. */
+  private static final int MOST_RUNS = 8;
 
   /**
    * The note, if it must be logged before the write, since the write lets the chain go on. Past a
@@ -41,15 +45,22 @@ public record Repair(
       return this;
     }
     RepairTrace.Builder trace = RepairTrace.newBuilder().setAnyKey(keys.ofAnyKey(pair.entity()));
+    long carrier = write.map(Write::getToken).orElseGet(() -> resumption.orElseThrow().getToken());
+    List<Run> passedOver = new ArrayList<>();
     for (Loss loss : losses) {
       long after = Math.max(loss.getAfter(), pair.held());
-      if (after < loss.getThrough()) {
-        boolean wentBack = loss.getCause() == Loss.Cause.WENT_BACK;
-        (wentBack ? trace.addLostBuilder() : trace.addPassedOverBuilder())
-            .setAfter(after)
-            .setThrough(loss.getThrough());
+      Run.Builder run = Run.newBuilder().setAfter(after).setThrough(loss.getThrough());
+      if (after >= loss.getThrough()) {
+        continue;
+      } else if (loss.getCause() == Loss.Cause.WENT_BACK) {
+        trace.addLost(run);
+      } else {
+        // A cluster that has forgotten the repair may yet deliver what lies beyond its write.
+        run.setUnsure(loss.getUnsure() || loss.getThrough() > carrier);
+        passedOver.add(run.setPassedOver(true).setPartly(loss.getPartly()).build());
       }
     }
+    trace.addAllLost(passedOver.size() > MOST_RUNS ? List.of(spanning(passedOver)) : passedOver);
     return new Repair(
         pair,
         write.map(it -> it.toBuilder().setRepairTrace(trace).build()),
@@ -57,6 +68,15 @@ public record Repair(
         value,
         losses,
         skipsDeletion);
+  }
+
+  private static Run spanning(List<Run> runs) {
+    return Run.newBuilder()
+        .setAfter(runs.stream().mapToLong(Run::getAfter).min().orElseThrow())
+        .setThrough(runs.stream().mapToLong(Run::getThrough).max().orElseThrow())
+        .setPassedOver(true)
+        .setUnsure(true)
+        .build();
   }
 
   /** Whether the note makes those updates void, whatever becomes of the write. */

@@ -65,7 +65,11 @@ public final class EarlierOffers {
     boolean mayLackData =
         fenceTells
             ? answer.getDataToken() < update.token()
-            : known.getParkedInBackupOrDefault(update.entity(), 0) == update.token();
+            : known.getParkedInBackupOrDefault(update.entity(), 0) == update.token()
+                && answer.getLostList().stream()
+                    .noneMatch(
+                        run ->
+                            run.getAfter() < update.token() && update.token() <= run.getThrough());
     if (!mayLackData) {
       return Optional.empty();
     }
@@ -80,7 +84,10 @@ public final class EarlierOffers {
             .setReason("The database has its token, and no sign that its data came too.")
             .setNotesLoss(true)
             .setDatesData(true)
-            .setUnsure(!fenceTells || answer.getDataToken() != update.previous()));
+            .setUnsure(
+                !fenceTells
+                    || answer.getMayHaveArrived()
+                    || answer.getDataToken() != update.previous()));
   }
 
   Write addedTo(Write write) {

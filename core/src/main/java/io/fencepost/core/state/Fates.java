@@ -118,14 +118,28 @@ public final class Fates {
       return List.of();
     }
     List<Loss> noted = runsOf(entity);
-    Loss.Builder loss = Loss.newBuilder().setEntity(entity).setCause(Loss.Cause.WENT_BACK);
     return told.stream()
         .filter(run -> noted.stream().noneMatch(it -> covers(it, run)))
-        .map(run -> loss.setAfter(run.getAfter()).setThrough(run.getThrough()).build())
+        .map(run -> asLoss(entity, run))
         .toList();
   }
 
+  private static Loss asLoss(String entity, RepairTrace.Run run) {
+    return Loss.newBuilder()
+        .setEntity(entity)
+        .setCause(run.getPassedOver() ? Loss.Cause.PASSED_OVER : Loss.Cause.WENT_BACK)
+        .setAfter(run.getAfter())
+        .setThrough(run.getThrough())
+        .setPartly(run.getPartly())
+        .setUnsure(run.getUnsure())
+        .build();
+  }
+
+  /** The log that has the repair which passed over a run knows more of it than the database. */
   private static boolean covers(Loss noted, RepairTrace.Run run) {
+    if (run.getPassedOver() && noted.getCause() == Loss.Cause.PASSED_OVER) {
+      return noted.getThrough() == run.getThrough() && (!noted.getUnsure() || run.getUnsure());
+    }
     return !noted.getUnsure() && new Span(run.getAfter() + 1, run.getThrough()).isWithin(noted);
   }
 

@@ -6,6 +6,7 @@ import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueImage;
+import io.fencepost.protocol.RepairTrace;
 import io.fencepost.protocol.Resumption;
 import io.fencepost.protocol.Resumption.Manner;
 import io.fencepost.protocol.Write;
@@ -78,7 +79,7 @@ public final class Resumptions {
     if (isFirst) {
       amended.setPrevious(note.getFollows());
       if (note.hasTrace()) {
-        amended.setRepairTrace(note.getTrace());
+        amended.setRepairTrace(inPresentForm(note.getTrace()));
       }
     }
     boolean isAllowed = !note.getRowHash().isEmpty();
@@ -154,7 +155,15 @@ public final class Resumptions {
                     || (isUnguarded && note.getReason() == ParkedChain.Reason.ROW_CHANGED));
   }
 
+  private static RepairTrace.Builder inPresentForm(RepairTrace stored) {
+    RepairTrace.Builder trace = stored.toBuilder().clearEarlierPassedOver();
+    stored
+        .getEarlierPassedOverList()
+        .forEach(run -> trace.addLost(run.toBuilder().setPassedOver(true).setUnsure(true)));
+    return trace;
+  }
+
   private static void voidPart(Write.Builder write) {
-    write.setKind(Write.Kind.TOKEN_ONLY).clearValue().clearDecision();
+    write.setKind(Write.Kind.TOKEN_ONLY).clearValue().clearDecision().setIsSuperseded(true);
   }
 }

@@ -6,6 +6,7 @@ import io.fencepost.core.port.MemoryTables;
 import io.fencepost.core.state.Fates.Fate;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
@@ -137,6 +138,36 @@ class EarlierOffersTest {
     assertThat(
             queue.earlierOffers().giveUpBehind(entries().get(0), stale, neverRestored).isPresent())
         .isEqualTo(found);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, LOST", "true, false, UNKNOWN", "false, true, UNKNOWN"})
+  void whatALostPastHasPassedOverIsListedOnceAndAsSuch(boolean partly, boolean unsure, Fate fate) {
+    add("a", 20, 10);
+    ParkedChain chain = ParkedChain.newBuilder().setEntity("a").setToken(20).build();
+    queue.replay(Progress.newBuilder().addParked(chain).build());
+    queue.earlierOffers().beganReign(100, /* followsLostPast= */ true);
+    Answer.Builder stale = Answer.newBuilder().setVerdict(Answer.Verdict.STALE).setDataToken(30);
+    stale
+        .addLostBuilder()
+        .setAfter(10)
+        .setThrough(20)
+        .setPassedOver(true)
+        .setPartly(partly)
+        .setUnsure(unsure);
+
+    assertThat(queue.earlierOffers().giveUpBehind(entries().get(0), stale.build(), DATABASE))
+        .isEmpty();
+    queue.replay(
+        Progress.newBuilder()
+            .addAllEarlierLosses(queue.fates().unnoted("a", stale.getLostList()))
+            .build());
+
+    assertThat(queue.fates().of("a", Fates.Span.exactly(20))).isEqualTo(fate);
+    assertThat(queue.repairNotes().lossesOf("a"))
+        .map(Loss::getCause)
+        .containsExactly(Loss.Cause.PASSED_OVER);
+    assertThat(queue.fates().unnoted("a", stale.getLostList())).isEmpty();
   }
 
   private QueueControl.Builder controlOfNow() {

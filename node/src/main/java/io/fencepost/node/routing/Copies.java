@@ -138,6 +138,9 @@ final class Copies {
     if (callerCanRenew()) {
       return Optional.of(response);
     }
+    if (request.hasAwait()) {
+      return Optional.of(failure(Code.OUTCOME_UNKNOWN, response.getFailure().getDetail()));
+    }
     if (identityIsOurs && !unknown) {
       takeNewIdentity();
       return Optional.empty();

@@ -194,9 +194,12 @@ final class PaperShards {
   }
 
   void retryParked() {
-    QueueControl retry =
-        QueueControl.newBuilder().setDatabase(DATABASE).setRetryParked(true).build();
-    replicas.forEach(replica -> replica.shard.control(retry, failure -> {}));
+    control(QueueControl.newBuilder().setRetryParked(true));
+  }
+
+  void control(QueueControl.Builder control) {
+    QueueControl addressed = control.setDatabase(DATABASE).build();
+    replicas.forEach(replica -> replica.shard.control(addressed, failure -> {}));
   }
 
   boolean isDrained() {

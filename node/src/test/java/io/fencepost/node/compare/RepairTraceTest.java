@@ -3,14 +3,18 @@ package io.fencepost.node.compare;
 import static io.fencepost.node.compare.Run.ENTITIES;
 import static io.fencepost.node.compare.Run.json;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.request.KeyTraces;
+import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.KeyTrace;
 import io.fencepost.protocol.ParkedChain.Reason;
+import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReconcileRequest.Step;
 import io.fencepost.protocol.RepairTrace;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.FenceRule;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,9 +69,30 @@ class RepairTraceTest {
     run.drain();
 
     assertThat(traces()).extracting(RepairTrace::getAnyKey).containsExactly(ANY_KEY);
-    assertThat(traces().get(0).getPassedOverList())
+    assertThat(traces().get(0).getLostList())
+        .filteredOn(RepairTrace.Run::getPassedOver)
         .extracting(RepairTrace.Run::getThrough)
         .isEqualTo(step == Step.PASS_OVER ? List.of(passed) : List.of());
+  }
+
+  @Test
+  void aTraceSaysWhichUpdatesHaveTheirEventsRunAndNoPartPassesForGivenUp() {
+    database.rows.remove(ENTITY);
+    long plain = update(1, false);
+    long withEvent = update(2, true);
+    update(3, false);
+    Decision.Builder decision = Decision.newBuilder().setEntity(ENTITY).setToken(update(3, false));
+    run.shards.control(QueueControl.newBuilder().addDecisions(decision));
+    run.pass(1_000);
+
+    RepairTest.reconcile(run, Step.KEEP_PART, ENTITY, Reason.DATABASE_BEHIND);
+    run.drain();
+
+    assertThat(traces().get(0).getLostList())
+        .filteredOn(RepairTrace.Run::getPassedOver)
+        .extracting(RepairTrace.Run::getThrough, RepairTrace.Run::getPartly)
+        .containsExactlyInAnyOrder(tuple(plain, false), tuple(withEvent, true));
+    assertThat(database.history).noneMatch(FenceRule::givesUp);
   }
 
   @Test

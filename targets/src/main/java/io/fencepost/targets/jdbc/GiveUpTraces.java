@@ -5,11 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.KeyTrace;
-import io.fencepost.protocol.RepairTrace;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.FenceRule;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,8 +18,8 @@ import java.util.stream.Stream;
  * A fence forgets a give-up with the entity's next part, but a backup may still have that update in
  * its queue. So each give-up leaves a trace among the {@link KeySlots}.
  *
- * <p>So does each run of updates that a repair passes over. A run may be long, so it is cut into
- * aligned blocks of tokens whose sizes are powers of two, and each block leaves one trace.
+ * <p>Format 8 also left traces of the updates that a repair passed over, whatever had arrived of
+ * them: one for each aligned block of tokens whose size is a power of two. Those only raise doubt.
  */
 public final class GiveUpTraces {
   /** They are few, and a backup may be old. */
@@ -30,21 +29,7 @@ public final class GiveUpTraces {
 
   /** Those that the write leaves if it is applied. */
   static Stream<KeyTrace> leftBy(Write write) {
-    List<KeyTrace> traces = new ArrayList<>();
-    if (LockedTokens.isGivenUp(write)) {
-      traces.add(of(write));
-    }
-    for (RepairTrace.Run run : write.getRepairTrace().getPassedOverList()) {
-      traces.add(ofAnyRun(write));
-      long from = run.getAfter() + 1;
-      while (from <= run.getThrough()) {
-        long size =
-            Math.min(Long.lowestOneBit(from), Long.highestOneBit(run.getThrough() - from + 1));
-        traces.add(ofBlock(write, from, size));
-        from += size;
-      }
-    }
-    return traces.stream();
+    return FenceRule.givesUp(write) ? Stream.of(of(write)) : Stream.of();
   }
 
   private static KeyTrace of(Write write) {
@@ -52,12 +37,12 @@ public final class GiveUpTraces {
   }
 
   /** It spares all other entities the search for blocks. No update has the token 0. */
-  private static KeyTrace ofAnyRun(Write write) {
+  static KeyTrace ofAnyRun(Write write) {
     return trace(write, 0);
   }
 
   /** Each block has a number of its own, which no token has. */
-  private static KeyTrace ofBlock(Write write, long token, long size) {
+  static KeyTrace ofBlock(Write write, long token, long size) {
     return trace(write, -(2 * (token & -size) + size));
   }
 
@@ -104,11 +89,11 @@ public final class GiveUpTraces {
                 .toList());
     for (int i = 0; i < repeats.size(); i++) {
       int place = repeats.get(i);
+      boolean hasBlocks = givenUp.noted().get(2 * i + 1);
       if (givenUp.noted().get(2 * i)
-          || (givenUp.noted().get(2 * i + 1)
-              && isInABlock(connection, traces, writes.get(place)))) {
-        long before = writes.get(place).getPrevious();
-        answers.set(place, answers.get(place).toBuilder().setDataToken(before).build());
+          || (hasBlocks && isInABlock(connection, traces, writes.get(place)))) {
+        Answer.Builder answer = answers.get(place).toBuilder().setMayHaveArrived(hasBlocks);
+        answers.set(place, answer.setDataToken(writes.get(place).getPrevious()).build());
       } else if (givenUp.isComplete() && followsAGiveUp(writes.get(place), answers.get(place))) {
         answers.set(place, answers.get(place).toBuilder().clearDataToken().build());
       }

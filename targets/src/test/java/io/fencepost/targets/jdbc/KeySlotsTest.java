@@ -125,21 +125,29 @@ class KeySlotsTest extends OnEachServer implements KeepingKeys {
   }
 
   @Test
-  void justTheUpdatesThatARepairHasPassedOverAreToldToLackTheirData() {
+  void aSupersededPartIsNotToldToLackItsData() {
     Target target = used();
-    Write.Builder repair = write("a", 40, 1).toBuilder().setKind(Write.Kind.RESTORE);
-    repair.getRepairTraceBuilder().setAnyKey(trace(1));
-    repair.getRepairTraceBuilder().addPassedOverBuilder().setAfter(2).setThrough(21);
-    repair.getRepairTraceBuilder().addPassedOverBuilder().setAfter(31).setThrough(32);
-    assertApplies(target, repair.build());
+    Write.Builder bare = write("a", 2, 1).toBuilder().clearValue().setKind(Write.Kind.TOKEN_ONLY);
+    assertApplies(target, bare.setIsSuperseded(true).build());
+
+    Write repeat = write("a", 2, 1).toBuilder().setMayBeRepeat(true).build();
+    assertThat(target.apply(List.of(repeat)).join()).map(Answer::getDataToken).containsExactly(2L);
+  }
+
+  @Test
+  void theBlocksOfFormat8RaiseDoubtAboutJustTheirUpdates() {
+    Target target = used();
+    Write one = write("a", 39, 1);
+    assertApplies(target, one.toBuilder().setKey(GiveUpTraces.ofAnyRun(one)).build());
+    assertApplies(
+        target, write("a", 40, 39).toBuilder().setKey(GiveUpTraces.ofBlock(one, 16, 8)).build());
 
     for (long token = 2; token <= 40; token++) {
       Write repeat = write("a", token, token - 1).toBuilder().setMayBeRepeat(true).build();
       Answer answer = target.apply(List.of(repeat)).join().get(0);
-      assertThat(answer.getVerdict()).isEqualTo(Answer.Verdict.STALE);
-      assertThat(answer.getDataToken())
-          .as("The data token for %s", token)
-          .isEqualTo((2 < token && token <= 21) || token == 32 ? token - 1 : 40);
+      boolean isInBlock = 16 <= token && token < 24;
+      assertThat(answer.getDataToken()).isEqualTo(isInBlock ? token - 1 : 40);
+      assertThat(answer.getMayHaveArrived()).isEqualTo(isInBlock);
     }
   }
 

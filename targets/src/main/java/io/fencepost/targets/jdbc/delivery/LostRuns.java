@@ -23,15 +23,20 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * The runs of updates that a database has lost, as its repairs have noted them. A cluster that is
- * restored or overridden has forgotten those repairs, and the fence's tokens pass for deliveries.
+ * The runs of updates that a database has lost or was never given, as its repairs have noted them.
+ * A cluster that is restored or overridden has forgotten those repairs, and the fence's tokens pass
+ * for deliveries.
  *
  * <p>One resync may concern millions of entities, so a run is spelled in a few digits among the
- * {@link KeySlots}: first its length, and then the token before it. An entity's runs are numbered
- * from 0. A digit that is 0 is left out, unless it is the first.
+ * {@link KeySlots}: first its length, then the token before it, and then its flags. An entity's
+ * runs are numbered from 0. A digit that is 0 is left out, unless it is the first.
  */
 public record LostRuns(Connection connection, KeySlots slots) {
   private static final int DIGITS_OF_A_TOKEN = 3;
+  private static final int PLACE_OF_FLAGS = 2 * DIGITS_OF_A_TOKEN;
+  private static final int PASSED_OVER = 1;
+  private static final int PARTLY = 2;
+  private static final int UNSURE = 4;
 
   /** The digits that these writes leave, by their hashes. Their tokens must be locked. */
   Map<Long, Integer> leftBy(List<Write> applied) throws SQLException {
@@ -49,6 +54,9 @@ public record LostRuns(Connection connection, KeySlots slots) {
           if (digit > 0 || place == 0) {
             digits.put(hashOf(repair.getEntity(), number, place), digit);
           }
+        }
+        if (flagsOf(run) > 0) {
+          digits.put(hashOf(repair.getEntity(), number, PLACE_OF_FLAGS), flagsOf(run));
         }
       }
     }
@@ -80,7 +88,7 @@ public record LostRuns(Connection connection, KeySlots slots) {
       int number = next;
       Map<Long, Integer> firsts = digitsOf(sought, number, /* places= */ 1);
       sought.removeIf(entity -> !firsts.containsKey(hashOf(entity, number, 0)));
-      Map<Long, Integer> digits = digitsOf(sought, number, 2 * DIGITS_OF_A_TOKEN);
+      Map<Long, Integer> digits = digitsOf(sought, number, PLACE_OF_FLAGS + 1);
       sought.forEach(entity -> runs.put(entity, spelled(digits, entity, number)));
     }
     return runs;
@@ -103,7 +111,20 @@ public record LostRuns(Connection connection, KeySlots slots) {
       after += isOfLength(place) ? 0 : worth;
       through += worth;
     }
-    return Run.newBuilder().setAfter(after).setThrough(through).build();
+    int flags = digits.getOrDefault(hashOf(entity, number, PLACE_OF_FLAGS), 0);
+    return Run.newBuilder()
+        .setAfter(after)
+        .setThrough(through)
+        .setPassedOver((flags & PASSED_OVER) != 0)
+        .setPartly((flags & PARTLY) != 0)
+        .setUnsure((flags & UNSURE) != 0)
+        .build();
+  }
+
+  private static int flagsOf(Run run) {
+    return (run.getPassedOver() ? PASSED_OVER : 0)
+        | (run.getPartly() ? PARTLY : 0)
+        | (run.getUnsure() ? UNSURE : 0);
   }
 
   private static boolean isOfLength(int place) {

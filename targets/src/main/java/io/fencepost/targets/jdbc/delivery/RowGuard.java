@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.FenceRule;
 import io.fencepost.targets.jdbc.Applied;
 import io.fencepost.targets.jdbc.Baseline;
 import io.fencepost.targets.jdbc.Entangled;
@@ -167,7 +168,7 @@ public final class RowGuard implements RowChanges {
       RowVerdict look = requireNonNull(looks.get(entity));
       if (write.getKind() == Write.Kind.TOKEN_ONLY) {
         Applied before = applied.containsKey(entity) ? applied.get(entity) : before(entity, look);
-        boolean lacksData = before.isGivenUp() || LockedTokens.isGivenUp(write);
+        boolean lacksData = before.isGivenUp() || FenceRule.givesUp(write);
         long dataToken = lacksData ? before.dataToken() : write.getToken();
         applied.put(
             entity, new Applied(write.getToken(), dataToken, before.row(), before.deletedFrom()));

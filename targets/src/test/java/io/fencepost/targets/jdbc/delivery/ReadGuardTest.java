@@ -120,7 +120,9 @@ class ReadGuardTest extends OnEachServer {
           server.either(
               "SELECT 1 FROM pg_locks WHERE NOT granted",
               "SELECT 1 FROM information_schema.processlist WHERE info LIKE 'INSERT INTO patients%' AND time_ms > 100");
-      await().pollInSameThread().until(() -> answers.isDone() || !Sql.ask(clerk, waiting).isEmpty());
+      await()
+          .pollInSameThread()
+          .until(() -> answers.isDone() || !Sql.ask(clerk, waiting).isEmpty());
       clerk.commit();
 
       assertThat(answers.join().get(0).getVerdict()).isEqualTo(APPLIED);
