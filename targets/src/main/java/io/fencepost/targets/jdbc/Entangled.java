@@ -18,7 +18,9 @@ public final class Entangled extends SQLException {
     /** A trigger takes what one transaction writes to a row for one version of it. */
     VERSION,
     /** They leave work for the end of the transaction, so each needs an end of its own. */
-    COMMIT
+    COMMIT,
+    /** Something has happened that a {@link Lean} transaction cannot judge. */
+    SURPRISE
   }
 
   private final By by;

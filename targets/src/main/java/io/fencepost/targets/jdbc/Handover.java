@@ -17,6 +17,10 @@ public final class Handover {
     OWN,
     /** The department's, but for those that a mapped table's values need on their way in. */
     FOR_TRIGGERS,
+    /**
+     * Fencepost's, or the department's if those are in force and make no difference to an UPDATE.
+     */
+    FOR_UPDATES,
     /** The department's, but for those that an answer needs to arrive whole. */
     FOR_READS,
     DEPARTMENTS
@@ -24,7 +28,14 @@ public final class Handover {
 
   private final Map<Settings, String> statements;
 
+  private final boolean updatesTakeEither;
+
   public Handover(Function<Settings, String> statement) {
+    this(statement, /* updatesTakeEither= */ false);
+  }
+
+  public Handover(Function<Settings, String> statement, boolean updatesTakeEither) {
+    this.updatesTakeEither = updatesTakeEither;
     statements = Maps.toMap(List.of(Settings.values()), statement::apply);
   }
 
@@ -43,9 +54,11 @@ public final class Handover {
     List<Step> all = new ArrayList<>();
     Settings present = Settings.OWN;
     for (Step step : steps) {
-      between(present, step.settings()).ifPresent(all::add);
+      if (!updatesTakeEither || step.settings() != Settings.FOR_UPDATES) {
+        between(present, step.settings()).ifPresent(all::add);
+        present = step.settings();
+      }
       all.add(step);
-      present = step.settings();
     }
     between(present, Settings.OWN).ifPresent(all::add);
     return all;

@@ -173,6 +173,7 @@ public final class JdbcTarget implements StampedTarget {
             new Suspects(),
             new LockWaits(dialect),
             new Sieve.Memory(),
+            new Lean.Memory(),
             new KnownTies(dialect, database.getJdbc()),
             new UnansweredWrites(),
             calls::describe);

@@ -41,11 +41,20 @@ public interface LockedRows {
   void readAgain(List<String> entities, Listener listener) throws SQLException;
 
   /**
-   * Queues the change of rows that were locked, and their reading back. No entity comes twice.
+   * Queues the change of rows that were locked. No entity comes twice, and {@link #readBack} must
+   * come before its next write.
    *
    * @param spared the places of the columns that a write is to leave as they are
    */
   void write(List<Write> writes, Function<Write, Set<Integer>> spared) throws SQLException;
+
+  /** Queues the check that each of these writes has left what it should. */
+  void readBack(List<Write> written) throws SQLException;
+
+  /** Whether the first change of a row fails as a surprise, unless that is as it was locked. */
+  default boolean demandsRowsAsLocked() {
+    return false;
+  }
 
   /** As of the answers so far. Null if it has not been written. */
   @Nullable RowDigest asReadBack(String entity);

@@ -171,6 +171,16 @@ final class MappedRows implements LockedRows {
   }
 
   @Override
+  public void readBack(List<Write> written) throws SQLException {
+    writer.readBackPut(table.key().keysOf(Lists.transform(written, Write::getEntity)));
+  }
+
+  @Override
+  public boolean demandsRowsAsLocked() {
+    return table.demandsRowsAsLocked();
+  }
+
+  @Override
   public @Nullable RowDigest asReadBack(String entity) {
     String key = table.key().keyOf(entity);
     return key == null ? null : writer.asReadBack(key);

@@ -102,7 +102,6 @@ public final class PartsRows implements LockedRows {
   public void write(List<Write> writes, Function<Write, Set<Integer>> spared) throws SQLException {
     tokens.advanceWithValues(connection, writes);
     Sql.afterQueued(connection, () -> rowsWritten += writes.size());
-    readBack(writes);
     writes.forEach(write -> lastWrites.put(write.getEntity(), write));
   }
 
@@ -136,7 +135,8 @@ public final class PartsRows implements LockedRows {
     return COLUMN;
   }
 
-  private void readBack(List<Write> writes) throws SQLException {
+  @Override
+  public void readBack(List<Write> writes) throws SQLException {
     Map<String, Entry> held = fence.readBack(connection, Lists.transform(writes, Write::getEntity));
     Sql.afterQueued(
         connection,

@@ -42,6 +42,16 @@ public interface RowChanges {
    */
   void requireUnchanged(List<Write> writes) throws SQLException;
 
+  /**
+   * For a {@link Lean} transaction. From now on, a row may be read back only before its entity's
+   * next write, or by {@link #readBackTheRest}.
+   *
+   * @param isCounted whether the caller will learn if anything else has written the {@link #table}
+   */
+  default void putOffReading(boolean isCounted) {}
+
+  default void readBackTheRest() throws SQLException {}
+
   /** Queues the change of the data, and its reading back. No entity comes twice. */
   void write(List<Write> withData) throws SQLException;
 

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -85,7 +86,7 @@ final class RowWriter {
     deleted.addAll(keys);
   }
 
-  /** No key comes twice. */
+  /** No key comes twice, and {@link #readBackPut} must follow. */
   void put(List<Row> given) throws SQLException {
     List<Row> rows = respelled(given);
     Map<Set<Integer>, List<Row>> updates = new LinkedHashMap<>();
@@ -105,15 +106,20 @@ final class RowWriter {
       table.insert(inserts);
       table.afterQueued(() -> rowsWritten += inserts.size());
     }
-    if (!rows.isEmpty()) {
-      readBack(rows);
-    }
     for (Row row : rows) {
       Map<Integer, HashCode> written = digestsOf(row);
       written.keySet().removeAll(sparedIn(row));
       held.computeIfAbsent(row.key(), inserted -> new HashMap<>()).putAll(written);
       lastPut.put(row.key(), row);
       deleted.remove(row.key());
+    }
+  }
+
+  /** A deletion has been read back already. */
+  void readBackPut(List<String> keys) throws SQLException {
+    List<Row> rows = keys.stream().map(lastPut::get).filter(Objects::nonNull).toList();
+    if (!rows.isEmpty()) {
+      readBack(rows);
     }
   }
 

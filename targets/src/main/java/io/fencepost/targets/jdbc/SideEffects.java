@@ -32,6 +32,33 @@ public interface SideEffects {
     writing.run();
   }
 
+  /** Whether {@link #writeUnwatched} notices every change that others make to the table. */
+  default boolean countsWrites() {
+    return false;
+  }
+
+  /** As {@link #writeAlone}, for a {@link Lean} transaction. */
+  default void writeUnwatched(String table, Sql.Action writing, LongSupplier rowsWritten)
+      throws SQLException {
+    writing.run();
+  }
+
+  /**
+   * For code that is declared independent: whether several updates' parts may be written in one go,
+   * and their events only afterwards.
+   */
+  default boolean allowSharingIfIndependent(boolean withEvents) {
+    return !withEvents;
+  }
+
+  /** Queues a check that parts which were written in one go have changed no setting. */
+  default void requireSettingsKept() {}
+
+  /** Whether a statement could commit by itself, and with it the tokens of later updates. */
+  default boolean mayCommit() {
+    return false;
+  }
+
   /** Queues a check that two updates of one row may share this transaction. */
   default void requireNoVersioning() {}
 

@@ -81,6 +81,11 @@ public interface TableSql {
   /** The columns with those indexes keep what they hold. */
   void update(List<Row> rows, Set<Integer> unchanged, MetCheck check) throws SQLException;
 
+  /** See {@link LockedRows#demandsRowsAsLocked}. */
+  default boolean demandsRowsAsLocked() {
+    return false;
+  }
+
   void delete(List<String> keys, MetCheck check) throws SQLException;
 
   void noteDeleted(List<String> keys) throws SQLException;

@@ -12,6 +12,7 @@ import io.fencepost.targets.jdbc.Atomicity;
 import io.fencepost.targets.jdbc.Entangled;
 import io.fencepost.targets.jdbc.EventStatements;
 import io.fencepost.targets.jdbc.GiveUpTraces;
+import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.LockedTokens;
 import io.fencepost.targets.jdbc.ReadBudget;
 import io.fencepost.targets.jdbc.RowChanges;
@@ -21,6 +22,7 @@ import io.fencepost.targets.jdbc.WriteStrategy;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.session.Step;
 import io.fencepost.targets.jdbc.session.Transactions;
+import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -64,6 +66,8 @@ final class Attempt {
   private final Manner manner;
   private List<Write> begun = List.of();
   private boolean inDoubt;
+  private boolean isLean;
+  private boolean isIndependent;
   private SideEffects sideEffects = SideEffects.ROW_BY_ROW;
   private Optional<Step> lastCheck = Optional.empty();
   private Optional<WaitWatch> watch = Optional.empty();
@@ -97,6 +101,18 @@ final class Attempt {
     watch = Optional.of(waits);
   }
 
+  /**
+   * @param independent whether the operator has declared the department's code so
+   */
+  void beLean(boolean independent) {
+    isLean = true;
+    isIndependent = independent;
+  }
+
+  boolean isLean() {
+    return isLean;
+  }
+
   /** It then commits nothing, and ends as {@link Sieve.Sifted}. */
   void onlySift(Predicate<SQLException> isRefusal) {
     siftsOut = Optional.of(isRefusal);
@@ -107,6 +123,9 @@ final class Attempt {
     try {
       return run(connection);
     } catch (SQLException failure) {
+      if (isLean && failure instanceof RejectedValue) {
+        throw Lean.surprise(); // A row that is read back late may have been changed by an event.
+      }
       boolean mayHaveMet = begun.size() > 1 && !inDoubt && sideEffects.mayBeLeftover(failure);
       throw mayHaveMet ? new Entangled(Entangled.By.COMMIT) : failure;
     } finally {
@@ -115,6 +134,12 @@ final class Attempt {
   }
 
   private List<Answer> run(Connection connection) throws SQLException {
+    if (isLean) {
+      Lean.of(connection)
+          .begin(
+              manner != Manner.IN_ANY_ORDER
+                  || writes.stream().anyMatch(it -> it.getEventsCount() > 0));
+    }
     atomicity.requireBeforeWriting(connection);
     tokens.lookAhead(connection);
     List<StampTable.TokenTable> neverHadRows = stamps.holdFor(connection, writes);
@@ -229,7 +254,7 @@ final class Attempt {
 
   /** A table that keeps its history must not see two updates of one row in one transaction. */
   private void write(Succession succession, RowChanges rows) throws SQLException {
-    Sql.Action writing = () -> succession.run(manner == Manner.IN_ANY_ORDER);
+    Sql.Action writing = () -> succession.run(manner == Manner.IN_ANY_ORDER, isIndependent);
     List<Write> passed = succession.passed();
     if (!mayWriteRowTwice(passed) || manner == Manner.AS_ONE) {
       writing.run();

@@ -16,6 +16,7 @@ import io.fencepost.targets.jdbc.Dialect;
 import io.fencepost.targets.jdbc.Entangled;
 import io.fencepost.targets.jdbc.EventStatements;
 import io.fencepost.targets.jdbc.FailureKind;
+import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.Probes;
 import io.fencepost.targets.jdbc.StampTable;
 import io.fencepost.targets.jdbc.UnansweredWrites;
@@ -111,6 +112,7 @@ public final class Delivery {
       Suspects suspects,
       LockWaits lockWaits,
       Sieve.Memory sifting,
+      Lean.Memory lean,
       KnownTies ties,
       UnansweredWrites unanswered,
       Function<Throwable, String> words) {
@@ -162,6 +164,7 @@ public final class Delivery {
   private boolean waitsForLocks;
   private long waitedNanos;
   private boolean mayShareStatements = true;
+  private boolean wasSurprised;
   private boolean hasRenewedTies;
   private boolean hasMetLock;
   private boolean hasCommitted;
@@ -360,6 +363,8 @@ public final class Delivery {
     shared.ties().backstop().check(requireNonNull(ties)).ifPresent(attempt::checkLast);
     if (onlySifts) {
       attempt.onlySift(this::isRefusal);
+    } else if (piece.size() > 1 && !wasSurprised && shared.lean().isWorthTrying()) {
+      attempt.beLean(shared.ties().isCodeDeclared());
     }
     if (piece.size() == 1
         && !isRehearsing
@@ -392,6 +397,9 @@ public final class Delivery {
         shared.suspects().acquit(writes);
       }
       shared.lockWaits().committed(watch.longestNanos());
+      if (attempt.isLean()) {
+        shared.lean().committed();
+      }
       sieve.noteCommitted(attempt.begun().size());
       hasCommitted = true;
       searchesSinceCommit = 0;
@@ -653,7 +661,7 @@ public final class Delivery {
   }
 
   private void disentangle(List<Integer> piece, Entangled.By cause) {
-    if (turns.getFirst().split() == Suspects.Split.NEVER) {
+    if (turns.getFirst().split() == Suspects.Split.NEVER && cause != Entangled.By.SURPRISE) {
       abandonGroup(piece);
       return;
     }
@@ -661,6 +669,12 @@ public final class Delivery {
     switch (isTied ? Entangled.By.COMMIT : cause) {
       case STATEMENT -> {
         mayShareStatements = false;
+        pieces.addFirst(piece);
+      }
+      case SURPRISE -> {
+        wasSurprised = true;
+        shared.lean().surprised();
+        answers.putBack(piece, withdrawn);
         pieces.addFirst(piece);
       }
       case ROW -> divide(piece, piece.size() / 2);

@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc.delivery;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.Maps;
 import io.fencepost.protocol.Answer;
@@ -19,6 +20,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +39,17 @@ public final class RowGuard implements RowChanges {
   private final LockedTokens tokens;
   private final Map<String, RowVerdict> looks = new HashMap<>();
   private final Set<String> read = new HashSet<>();
+
+  /** Each entity's last write, while its reading back is put off. */
+  private final Map<String, Write> putOff = new LinkedHashMap<>();
+
+  private final Set<String> written = new HashSet<>();
+  private boolean putsOffReading;
+
+  /**
+   * Whether a change by other updates is noticed, although the row is not read before its write.
+   */
+  private boolean noticesChanges;
 
   /**
    * Locks the rows that the writes may change. Their tokens are locked already. An update may have
@@ -136,7 +149,19 @@ public final class RowGuard implements RowChanges {
 
   @Override
   public void requireUnchanged(List<Write> writes) throws SQLException {
-    List<String> entities = writes.stream().map(Write::getEntity).filter(read::contains).toList();
+    List<String> entities = new ArrayList<>();
+    List<Write> earlier = new ArrayList<>();
+    for (Write write : writes) {
+      Write before = putOff.remove(write.getEntity());
+      if (before != null) {
+        earlier.add(before);
+      } else if (read.contains(write.getEntity()) && !mayGoUnread(write)) {
+        entities.add(write.getEntity());
+      }
+    }
+    if (!earlier.isEmpty()) {
+      rows.readBack(earlier);
+    }
     if (entities.isEmpty()) {
       return;
     }
@@ -157,6 +182,45 @@ public final class RowGuard implements RowChanges {
   @Override
   public void write(List<Write> some) throws SQLException {
     rows.write(some, this::sparedBy);
+    if (!putsOffReading) {
+      rows.readBack(some);
+      return;
+    }
+    some.forEach(write -> written.add(write.getEntity()));
+    Map<Boolean, List<Write>> byLateness = some.stream().collect(partitioningBy(RowGuard::isPlain));
+    requireNonNull(byLateness.get(true)).forEach(write -> putOff.put(write.getEntity(), write));
+    List<Write> others = requireNonNull(byLateness.get(false));
+    if (!others.isEmpty()) {
+      rows.readBack(others);
+    }
+  }
+
+  @Override
+  public void putOffReading(boolean isCounted) {
+    putsOffReading = true;
+    noticesChanges = isCounted || rows.demandsRowsAsLocked();
+  }
+
+  @Override
+  public void readBackTheRest() throws SQLException {
+    if (!putOff.isEmpty()) {
+      rows.readBack(List.copyOf(putOff.values()));
+      putOff.clear();
+    }
+  }
+
+  /** Any other write's verdict rests on its row in a way that no demand covers. */
+  private boolean mayGoUnread(Write write) {
+    return noticesChanges
+        && isPlain(write)
+        && !written.contains(write.getEntity())
+        && !requireNonNull(looks.get(write.getEntity())).refusesAny();
+  }
+
+  private static boolean isPlain(Write write) {
+    return write.getKind() == Write.Kind.UPDATE
+        && !write.getDecision()
+        && !write.getValue().isEmpty();
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Sets;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.EventStatements;
+import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.LockedTokens;
 import io.fencepost.targets.jdbc.Rounds;
 import io.fencepost.targets.jdbc.RowChanges;
@@ -27,7 +28,8 @@ import java.util.function.Predicate;
  * All of that is only queued, and fails when the answers come.
  *
  * <p>Neighbours without events may take those steps together, in {@link Rounds}, where the table's
- * {@link SideEffects} allow it. See journal/batches-in-succession.md.
+ * {@link SideEffects} allow it. See journal/batches-in-succession.md. A {@link Lean} transaction
+ * leaves most of the reading to its end.
  */
 final class Succession {
   private final Connection connection;
@@ -45,6 +47,8 @@ final class Succession {
 
   /** Whether an entity's row has been read since the last statement that might change it. */
   private Predicate<String> isJustRead = entity -> true;
+
+  private boolean putsOffReading;
 
   Succession(
       Connection connection,
@@ -81,12 +85,19 @@ final class Succession {
 
   /**
    * @param inAnyOrder whether the writes of different entities may change places
+   * @param isIndependent whether the operator has said so of the department's code too
    */
-  void run(boolean inAnyOrder) throws SQLException {
+  void run(boolean inAnyOrder, boolean isIndependent) throws SQLException {
     if (judged.isEmpty()) {
       return;
     }
     sideEffects.begin();
+    boolean isLean = Lean.of(connection).isOn();
+    if (isLean && inAnyOrder && isIndependent && !sideEffects.mayCommit()) {
+      tokens.makeFirstRows(connection, passed());
+      runLean(this::runIndependently);
+      return;
+    }
     List<List<Write>> stretches = stretches();
     Sql.Reply<Boolean> mayShare =
         rows.table()
@@ -94,10 +105,57 @@ final class Succession {
             .map(sideEffects::allowSharing)
             .orElse(() -> false);
     tokens.makeFirstRows(connection, passed());
-    if (!mayShare.get()) {
-      runSingly(judged);
+    boolean shares = mayShare.get();
+    Sql.Action all = shares ? () -> runSharing(stretches) : () -> runSingly(judged);
+    if (isLean && !(shares && judged.stream().allMatch(this::isSharable))) {
+      runLean(all);
+    } else {
+      all.run();
+    }
+  }
+
+  private void runLean(Sql.Action all) throws SQLException {
+    if (rows.table().isEmpty()) {
+      all.run();
       return;
     }
+    putsOffReading = true;
+    rows.putOffReading(sideEffects.countsWrites());
+    sideEffects.writeUnwatched(rows.table().get(), all, rows::rowsWritten);
+    rows.readBackTheRest();
+  }
+
+  /**
+   * No entity's code sees another's token or row, so a round's tokens go first, in one statement.
+   */
+  private void runIndependently() throws SQLException {
+    for (List<Write> round : Rounds.of(judged)) {
+      List<Write> together = new ArrayList<>();
+      List<Write> singly = new ArrayList<>();
+      for (Write write : round) {
+        boolean mayShare =
+            rows.table().isPresent()
+                && sideEffects.allowSharingIfIndependent(
+                    /* withEvents= */ write.getEventsCount() > 0);
+        (mayShare && !isDeletion(write) ? together : singly).add(write);
+      }
+      tokens.advance(connection, passedAmong(round));
+      if (!together.isEmpty()) {
+        requireUnchanged(together);
+        write(together);
+        sideEffects.requireSettingsKept();
+        for (Write write : passedAmong(together)) {
+          if (write.getEventsCount() > 0) {
+            runEvents(List.of(write), any -> true);
+            sideEffects.putSettingsBack();
+          }
+        }
+      }
+      runSingly(singly);
+    }
+  }
+
+  private void runSharing(List<List<Write>> stretches) throws SQLException {
     for (List<Write> stretch : stretches) {
       if (isSharable(stretch.get(0)) && stretch.size() > 1) {
         sideEffects.writeAlone(() -> runInRounds(stretch), rows::rowsWritten);
@@ -167,18 +225,29 @@ final class Succession {
   }
 
   private void runTogether(List<Write> writes) throws SQLException {
-    List<Write> unsure = writes.stream().filter(it -> !isJustRead.test(it.getEntity())).toList();
-    rows.requireUnchanged(unsure);
-    restores.requireUnchanged(unsure);
+    requireUnchanged(writes);
     List<Write> passing = passedAmong(writes);
     tokens.advance(connection, passing);
     runEvents(passing, Succession::isDeletion);
+    write(writes);
+    runEvents(passing, write -> !isDeletion(write));
+  }
+
+  private void requireUnchanged(List<Write> writes) throws SQLException {
+    List<Write> unsure = writes.stream().filter(it -> !isJustRead.test(it.getEntity())).toList();
+    rows.requireUnchanged(unsure);
+    restores.requireUnchanged(unsure);
+  }
+
+  private void write(List<Write> writes) throws SQLException {
     List<Write> changing = writes.stream().filter(withData::contains).toList();
     if (!changing.isEmpty()) {
       rows.write(changing);
-      isJustRead = changing.stream().map(Write::getEntity).collect(toSet())::contains;
+      isJustRead =
+          putsOffReading
+              ? entity -> false
+              : changing.stream().map(Write::getEntity).collect(toSet())::contains;
     }
-    runEvents(passing, write -> !isDeletion(write));
   }
 
   private void runEvents(List<Write> passing, Predicate<Write> isDue) throws SQLException {

@@ -11,6 +11,7 @@ import io.fencepost.targets.jdbc.Handover;
 import io.fencepost.targets.jdbc.Inspector;
 import io.fencepost.targets.jdbc.KeySlots;
 import io.fencepost.targets.jdbc.Layout;
+import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.NamedStatement;
 import io.fencepost.targets.jdbc.Names;
 import io.fencepost.targets.jdbc.StampTable;
@@ -262,10 +263,14 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
         arguments.add(asNumber ? numberOf(value) : bound(value));
       }
       String sent = forms.sqlFor(run);
-      Sql.queue(
-          connection,
-          Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it)));
-      Sql.queue(connection, MariaDbWarnings.REQUIRE_WHOLE_EFFECT);
+      Step step =
+          Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it));
+      if (Lean.of(connection).isOn()) {
+        Sql.queue(connection, MariaDbWarnings.expectingNone(connection, step));
+      } else {
+        Sql.queue(connection, step);
+        Sql.queue(connection, MariaDbWarnings.REQUIRE_WHOLE_EFFECT);
+      }
       if (sent.contains(MariaDbWarnings.WITHOUT_NOTES)) {
         Sql.queue(connection, MariaDbWarnings.TAKE_NOTES_AGAIN);
       }

@@ -141,6 +141,16 @@ public record MariaDbColumn(
     return ("IF(%1$s IS NULL, NULL, " + sql + ")").formatted(name);
   }
 
+  /** An expression that is never NULL, and differs for any two values. */
+  String quoted() {
+    boolean isExactAsBytes =
+        switch (encoding) {
+          case FLOAT, DOUBLE, TIMESTAMP -> false;
+          default -> true;
+        };
+    return "QUOTE(CAST(%s AS BINARY))".formatted(isExactAsBytes ? name : selected());
+  }
+
   JsonNode fieldOf(byte @Nullable [] selected) throws RejectedValue {
     if (selected == null) {
       return NullNode.getInstance();

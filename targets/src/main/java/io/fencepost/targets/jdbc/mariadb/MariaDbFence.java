@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc.mariadb;
 
+import static io.fencepost.targets.jdbc.Handover.Settings.FOR_UPDATES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
@@ -10,6 +11,7 @@ import io.fencepost.targets.jdbc.Applied;
 import io.fencepost.targets.jdbc.FenceTable;
 import io.fencepost.targets.jdbc.PartsRows;
 import io.fencepost.targets.jdbc.ReadBudget;
+import io.fencepost.targets.jdbc.SideEffects;
 import io.fencepost.targets.jdbc.Unmigrated;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.session.Step;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Each statement lists its rows. */
@@ -33,6 +36,10 @@ public final class MariaDbFence implements FenceTable {
 
   /** The server goes through an update's cases for each of its rows. */
   private static final int MAX_CASES = 32;
+
+  /** Nor can a trigger or a function. */
+  private static final Pattern CANNOT_COMMIT =
+      Pattern.compile("(?i)\\s*(INSERT|UPDATE|DELETE|REPLACE|SELECT)\\b");
 
   private final String name;
   private final String syncTable;
@@ -118,6 +125,18 @@ public final class MariaDbFence implements FenceTable {
   }
 
   @Override
+  public SideEffects sideEffects(Connection connection, List<String> statements) {
+    boolean mayCommit =
+        !statements.stream().allMatch(sql -> CANNOT_COMMIT.matcher(sql).lookingAt());
+    return new SideEffects() {
+      @Override
+      public boolean mayCommit() {
+        return mayCommit;
+      }
+    };
+  }
+
+  @Override
   public Map<String, Entry> queueEntries(
       Connection connection, List<String> entities, Detail detail, boolean locking) {
     String third =
@@ -180,7 +199,7 @@ public final class MariaDbFence implements FenceTable {
     for (List<Write> some : Lists.partition(round, MAX_CASES)) {
       for (List<Write> piece : Sql.pieces(some)) {
         String sql = bySize.computeIfAbsent(piece.size(), rows -> update(rows, column));
-        Sql.queue(connection, Step.of(sql, cases(piece, column != null)));
+        Sql.queue(connection, Step.of(sql, cases(piece, column != null)).under(FOR_UPDATES));
       }
     }
   }

@@ -1,11 +1,13 @@
 package io.fencepost.targets.jdbc.mariadb;
 
+import static io.fencepost.targets.jdbc.Handover.Settings.FOR_UPDATES;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.fencepost.targets.jdbc.KeyColumn;
 import io.fencepost.targets.jdbc.Layout;
+import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.ReadBudget;
 import io.fencepost.targets.jdbc.TableSql;
 import io.fencepost.targets.jdbc.mariadb.MariaDbColumn.Description;
@@ -53,6 +55,15 @@ public final class MariaDbRows implements TableSql {
 
   private Set<String> unspellable = Set.of();
 
+  /** An expression for a hash of the mapped columns. Empty unless rows are demanded. */
+  private final String hash;
+
+  /** Of the rows that are locked, until their first change. */
+  private final Map<String, String> hashes = new HashMap<>();
+
+  /** The statements that have been put together, by what tells them apart. */
+  private final Map<List<Object>, String> texts = new HashMap<>();
+
   MariaDbRows(
       Connection connection, Layout layout, String prefix, Sql.Reply<ResultSetMetaData> reply)
       throws SQLException {
@@ -73,6 +84,10 @@ public final class MariaDbRows implements TableSql {
     boolean hasTimestamp = columns.stream().anyMatch(it -> it.encoding() == Encoding.TIMESTAMP);
     timestamps = hasTimestamp ? zone.get().get(0) : MariaDbTimestamps.NONE;
     allSelected = keyColumn.selected() + ", " + eachColumn(i -> columns.get(i).selected());
+    hash =
+        Lean.of(connection).writesSingly()
+            ? "SHA2(CONCAT(%s), 256)".formatted(eachColumn(i -> columns.get(i).quoted()))
+            : "";
   }
 
   @Override
@@ -139,15 +154,23 @@ public final class MariaDbRows implements TableSql {
 
   private void queueVisit(List<List<String>> pieces, String lock, RowVisitor visitor) {
     String table = layout.table() + (keyIsPrimary ? " FORCE INDEX (PRIMARY)" : "");
-    Map<Integer, String> bySize = new HashMap<>();
+    boolean withHash = demandsRowsAsLocked() && !lock.isEmpty();
+    String selected = withHash ? allSelected + ", " + hash : allSelected;
+    Step.RowVisitor each =
+        result -> {
+          Row row = rowOf(result, ReadBudget.inPassing());
+          if (withHash) {
+            hashes.put(row.key(), Objects.toString(result.getString(columns.size() + 2), ""));
+          }
+          visitor.visit(row);
+        };
     for (List<String> piece : pieces) {
       String sql =
-          bySize.computeIfAbsent(piece.size(), size -> selectSql(allSelected, table, size) + lock);
+          texts.computeIfAbsent(
+              List.of(piece.size(), lock),
+              unused -> selectSql(selected, table, piece.size()) + lock);
       Sql.queue(
-          connection,
-          Step.of(sql, Lists.transform(piece, this::bound))
-              .streaming()
-              .eachRow(row -> visitor.visit(rowOf(row, ReadBudget.inPassing()))));
+          connection, Step.of(sql, Lists.transform(piece, this::bound)).streaming().eachRow(each));
     }
   }
 
@@ -234,18 +257,41 @@ public final class MariaDbRows implements TableSql {
   @Override
   public void update(List<Row> rows, Set<Integer> unchanged, MetCheck check) throws SQLException {
     for (Stretch stretch : stretchesOf(rows)) {
-      String sql = stretch.prefix() + updateSql(unchanged);
       for (Row row : stretch.rows()) {
-        Step update = Step.of(sql, parametersOf(row, unchanged));
-        Sql.queue(connection, update.counting(met -> check.check(met, 1)));
+        String asLocked = hashes.remove(row.key());
+        String sql =
+            texts.computeIfAbsent(
+                List.of(stretch.prefix(), unchanged, asLocked == null),
+                unused ->
+                    stretch.prefix()
+                        + updateSql(unchanged)
+                        + (asLocked == null ? "" : " AND " + hash + " = ?"));
+        List<@Nullable Object> parameters = parametersOf(row, unchanged);
+        if (asLocked != null) {
+          parameters.add(asLocked);
+        }
+        Step.CountCheck count =
+            met -> {
+              if (asLocked != null && met != 1) {
+                throw Lean.surprise();
+              }
+              check.check(met, 1);
+            };
+        Sql.queue(connection, Step.of(sql, parameters).under(FOR_UPDATES).counting(count));
       }
     }
+  }
+
+  @Override
+  public boolean demandsRowsAsLocked() {
+    return !hash.isEmpty();
   }
 
   @Override
   public void delete(List<String> keys, MetCheck check) {
     String sql = deleteSql();
     for (String each : keys) {
+      hashes.remove(each);
       Sql.queue(
           connection, Step.of(sql, List.of(bound(each))).counting(met -> check.check(met, 1)));
     }

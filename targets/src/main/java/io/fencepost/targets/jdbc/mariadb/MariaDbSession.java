@@ -114,7 +114,10 @@ public final class MariaDbSession implements Session {
         new Handover(
             it ->
                 "SET sql_mode = "
-                    + literal(it == Handover.Settings.DEPARTMENTS ? modes : modesFrom(modes)));
+                    + literal(it == Handover.Settings.DEPARTMENTS ? modes : modesFrom(modes)),
+            // The tables all have transactions, so either strict mode will do.
+            /* updatesTakeEither= */ modes.contains("STRICT_")
+                && UNWANTED_MODES.stream().noneMatch(modes::contains));
     pipelines = new MariaDbPipelines(connection, handover);
     settings =
         "SET autocommit = 0, %s, %s"

@@ -3,8 +3,11 @@ package io.fencepost.targets.jdbc.mariadb;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Range;
+import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.session.Transactions;
 import io.fencepost.targets.jdbc.values.RejectedValue;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -80,6 +83,17 @@ final class MariaDbWarnings {
             ? HANDLERS.formatted("") + " BEGIN "
             : "BEGIN NOT ATOMIC " + HANDLERS.formatted("DECLARE");
     return opening + WITHOUT_NOTES + sql.substring(0, end) + "; END";
+  }
+
+  /** In place of {@link #REQUIRE_WHOLE_EFFECT}. A statement's last answer counts its warnings. */
+  static Step expectingNone(Connection connection, Step step) {
+    var driver = (org.mariadb.jdbc.Connection) Transactions.of(connection).session().connection();
+    return step.then(
+        (rows, rowsMet) -> {
+          if (driver.getContext().getWarning() > 0) {
+            throw Lean.surprise();
+          }
+        });
   }
 
   private static void requireHarmless(ResultSet warning) throws SQLException {

@@ -203,7 +203,7 @@ public final class PostgresSettings {
   /** The forms that stay Fencepost's. */
   private static Set<String> neededBy(Handover.Settings settings) {
     return switch (settings) {
-      case OWN -> WATCHED;
+      case OWN, FOR_UPDATES -> WATCHED;
       case FOR_TRIGGERS -> Set.of("xmloption", "array_nulls");
       case FOR_READS -> Set.of("extra_float_digits", DATES);
       case DEPARTMENTS -> Set.of();

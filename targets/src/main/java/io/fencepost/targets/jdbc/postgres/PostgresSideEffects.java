@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc.postgres;
 
 import com.google.common.primitives.Longs;
 import io.fencepost.targets.jdbc.Entangled;
+import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.LocalSettings;
 import io.fencepost.targets.jdbc.PolicyDoubt;
 import io.fencepost.targets.jdbc.SideEffects;
@@ -53,6 +54,14 @@ final class PostgresSideEffects implements SideEffects {
   private static final String TABLES_AND_ROWS_WRITTEN =
       FAMILY
           + "SELECT id, sum(%s) OVER () FROM family WHERE current_setting('track_counts')::bool"
+              .formatted(WRITTEN);
+
+  /** It gives no row unless every change to the table is counted. */
+  private static final String ALL_ROWS_WRITTEN =
+      FAMILY
+          + """
+          SELECT sum(%s) FROM family HAVING current_setting('track_counts')::bool
+          AND bool_and((SELECT relkind IN ('r', 'p') AND NOT relhasrules FROM pg_class WHERE oid = id))"""
               .formatted(WRITTEN);
 
   /** Listing the locks is dear, so it is done only if there is such a table. */
@@ -164,6 +173,44 @@ final class PostgresSideEffects implements SideEffects {
           if (all - rowsWritten.getAsLong() != writtenByOthers) {
             throw new Entangled(Entangled.By.STATEMENT);
           }
+        });
+  }
+
+  @Override
+  public boolean countsWrites() {
+    return true;
+  }
+
+  @Override
+  public void writeUnwatched(String table, Sql.Action writing, LongSupplier rowsWritten)
+      throws SQLException {
+    List<Long> byOthers = new ArrayList<>();
+    Step counting =
+        Step.of(ALL_ROWS_WRITTEN, List.of(table))
+            .eachRow(row -> byOthers.add(row.getLong(1) - rowsWritten.getAsLong()));
+    Sql.queue(connection, counting);
+    writing.run();
+    Sql.queue(connection, counting);
+    Sql.afterQueued(
+        connection,
+        () -> {
+          if (byOthers.size() != 2 || !byOthers.get(0).equals(byOthers.get(1))) {
+            throw Lean.surprise();
+          }
+        });
+  }
+
+  /** An event may ask for the number that its own part's trigger or default has just drawn. */
+  @Override
+  public boolean allowSharingIfIndependent(boolean withEvents) {
+    return settings.canReadRoutines() && !(withEvents && settings.mayAskForDrawnNumber());
+  }
+
+  @Override
+  public void requireSettingsKept() {
+    forEachChangedSetting(
+        any -> {
+          throw Lean.surprise();
         });
   }
 

@@ -92,6 +92,11 @@ public final class KnownTies {
     return ties;
   }
 
+  /** Whether the operator has said that the department's code ties nothing, but for exceptions. */
+  public boolean isCodeDeclared() {
+    return options.getIndependentEntities();
+  }
+
   public Backstop backstop() {
     return backstop;
   }
