@@ -270,6 +270,13 @@ public final class DatabaseSpec {
         options.getStatements().getRead().isBlank() == options.getStatements().getKeys().isBlank(),
         "\"statements\" needs both read and keys, or neither.");
     options
+        .getTiedEventsList()
+        .forEach(
+            type ->
+                checkArgument(
+                    options.containsEvents(type),
+                    "Each type in \"tied_events\" must be one of \"events\"."));
+    options
         .getEventsMap()
         .forEach(
             (type, statement) -> {

@@ -14,6 +14,8 @@ import io.fencepost.protocol.Witness;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,17 +34,22 @@ final class RestoreDetector {
   /** Those of all batches that can be under way together, since any may have committed last. */
   private static final int WITNESSES_KEPT = 12;
 
+  /** What one connection has committed of a batch, perhaps in several transactions. */
+  private static final class Lane {
+    @Nullable QueueEntry firstApplied;
+    @Nullable QueueEntry lastApplied;
+    @Nullable QueueEntry lastRepeated;
+  }
+
   private final ApplyQueue queue;
   private final Ports ports;
   private final ProgressLog log;
   private final List<Witness> unlogged = new ArrayList<>();
   private long nextSlot;
 
-  /** Of the batch that is being judged, which may have taken several transactions. */
-  private @Nullable QueueEntry firstApplied;
+  /** Of the batch that is being judged, in the order in which its lanes have ended. */
+  private final SortedMap<Integer, Lane> lanes = new TreeMap<>();
 
-  private @Nullable QueueEntry lastApplied;
-  private @Nullable QueueEntry lastRepeated;
   private @Nullable RestoreAlarm taken;
   private boolean busy;
   private boolean unreadable;
@@ -56,25 +63,27 @@ final class RestoreDetector {
   }
 
   void confirmed(QueueEntry entry, Answer answer) {
+    Lane lane = lanes.computeIfAbsent(answer.getLane(), number -> new Lane());
     if (answer.getVerdict() != Answer.Verdict.APPLIED) {
-      lastRepeated = entry;
-    } else if (firstApplied == null) {
-      firstApplied = entry;
+      lane.lastRepeated = entry;
+    } else if (lane.firstApplied == null) {
+      lane.firstApplied = entry;
     } else {
-      lastApplied = entry;
+      lane.lastApplied = entry;
     }
   }
 
   /** It has been told all that one batch's answer confirmed. */
   void endBatch() {
-    for (QueueEntry entry : Arrays.asList(lastRepeated, firstApplied, lastApplied)) {
-      if (entry != null) {
-        unlogged.add(witness(entry.entity(), entry.token()));
+    for (Lane lane : lanes.values()) {
+      for (QueueEntry entry :
+          Arrays.asList(lane.lastRepeated, lane.firstApplied, lane.lastApplied)) {
+        if (entry != null) {
+          unlogged.add(witness(entry.entity(), entry.token()));
+        }
       }
     }
-    firstApplied = null;
-    lastApplied = null;
-    lastRepeated = null;
+    lanes.clear();
   }
 
   /** Any entity is proof, as a witness would be. An alarm that stands is kept. */

@@ -24,6 +24,7 @@ import io.fencepost.targets.StampedTarget;
 import io.fencepost.targets.Usage;
 import io.fencepost.targets.jdbc.delivery.BatchSizer;
 import io.fencepost.targets.jdbc.delivery.Delivery;
+import io.fencepost.targets.jdbc.delivery.Lanes;
 import io.fencepost.targets.jdbc.delivery.LockWaits;
 import io.fencepost.targets.jdbc.delivery.LostRuns;
 import io.fencepost.targets.jdbc.delivery.RepeatGuard;
@@ -199,6 +200,12 @@ public final class JdbcTarget implements StampedTarget {
     if (writes.get(0).getCanWait()) {
       return backlogPlaces.inTurn(writes.size(), () -> deliver(writes, mayLead));
     }
+    if (Lanes.maySuit(deliveries, writes)) {
+      Lanes lanes = new Lanes(deliveries, writes, (some, role) -> deliver(some, mayLead, role));
+      return calls
+          .submit(connection -> deliveries.ties().forBatch(connection, writes.size()))
+          .thenCompose(ties -> lanes.run(ties, backlogPlaces.size()));
+    }
     return Restores.lockGaps(dialect, strategy, writes)
         ? deliverInTurn(writes, mayLead)
         : deliver(writes, mayLead);
@@ -217,8 +224,13 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   private CompletableFuture<List<Answer>> deliver(List<Write> writes, BooleanSupplier mayLead) {
+    return deliver(writes, mayLead, Lanes.Role.ALONE);
+  }
+
+  private CompletableFuture<List<Answer>> deliver(
+      List<Write> writes, BooleanSupplier mayLead, Lanes.Role role) {
     RepeatGuard repeatGuard = new RepeatGuard(strategy, options, deliveries.unanswered());
-    Delivery delivery = new Delivery(deliveries, repeatGuard, writes, mayLead);
+    Delivery delivery = new Delivery(deliveries, repeatGuard, writes, mayLead, role);
     return call(connection -> {
           repeatGuard.prepareFor(writes, tables.owner());
           if (writes.stream()
@@ -557,7 +569,9 @@ public final class JdbcTarget implements StampedTarget {
     String fence = DatabaseSpec.fenceTable(options);
     return switch (options.getWayCase()) {
       case COLUMNS -> new MappedTable(dialect, fence, database);
-      case STATEMENTS -> new Statements(dialect, fence, options.getStatements());
+      case STATEMENTS ->
+          new Statements(
+              dialect, fence, options.getStatements(), options.getTyingFieldsCount() > 0);
       case WAY_NOT_SET -> new PartsTable(dialect, fence);
     };
   }

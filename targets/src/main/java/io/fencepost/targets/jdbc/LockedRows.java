@@ -1,11 +1,14 @@
 package io.fencepost.targets.jdbc;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.values.RowDigest;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,11 @@ public interface LockedRows {
   /** Whether the first change of a row fails as a surprise, unless that is as it was locked. */
   default boolean demandsRowsAsLocked() {
     return false;
+  }
+
+  /** See {@link RowChanges#keeping}. */
+  default Optional<BiPredicate<Write, RowDigest>> keeping(List<JsonPointer> fields) {
+    return fields.isEmpty() ? Optional.of((write, found) -> true) : Optional.empty();
   }
 
   /** As of the answers so far. Null if it has not been written. */

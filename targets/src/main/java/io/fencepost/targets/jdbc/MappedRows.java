@@ -20,8 +20,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +98,9 @@ final class MappedRows implements LockedRows {
   private final String identity;
   private final RowWriter writer;
 
+  /** The fields of parts that are yet to be written. */
+  private final IdentityHashMap<ByteString, List<JsonNode>> takenApart = new IdentityHashMap<>();
+
   /**
    * @param adopting the quoted names of the columns that are being adopted
    */
@@ -162,7 +169,8 @@ final class MappedRows implements LockedRows {
         throw new RejectedValue(
             "For %s, an entity's key must be %s.".formatted(layout.table(), table.key().rule()));
       } else {
-        rows.add(new Row(key, Fields.split(write.getValue(), fields)));
+        List<JsonNode> values = takenApart.remove(write.getValue());
+        rows.add(new Row(key, values != null ? values : Fields.split(write.getValue(), fields)));
         writer.spare(key, spared.apply(write));
       }
     }
@@ -173,6 +181,29 @@ final class MappedRows implements LockedRows {
   @Override
   public void readBack(List<Write> written) throws SQLException {
     writer.readBackPut(table.key().keysOf(Lists.transform(written, Write::getEntity)));
+  }
+
+  @Override
+  public Optional<BiPredicate<Write, RowDigest>> keeping(List<JsonPointer> some) {
+    if (!fields.containsAll(some)) {
+      return Optional.empty();
+    }
+    int[] places =
+        IntStream.range(0, fields.size()).filter(i -> some.contains(fields.get(i))).toArray();
+    return Optional.of(
+        (write, found) -> {
+          String key = Objects.toString(table.key().keyOf(write.getEntity()), "");
+          List<JsonNode> values = fieldsOf(write.getValue());
+          if (!values.get(0).isMissingNode()) {
+            takenApart.put(write.getValue(), values);
+          }
+          return IntStream.of(places)
+              .allMatch(
+                  i ->
+                      Cell.hashOfValue(
+                              key, Spelling.of(table.columns().get(i).form(), values.get(i)))
+                          == found.valueAt(i));
+        });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Write;
 import java.sql.SQLException;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 
 /** What one transaction finds in a database's data, and does to it. */
 public interface RowChanges {
@@ -23,6 +25,14 @@ public interface RowChanges {
 
   /** The answer to a write that has passed the fence, if it may not go on. */
   default Optional<Answer> refusal(Write write, long heldToken) {
+    return Optional.empty();
+  }
+
+  /**
+   * Tells whether a write's part has those fields as its entity had them when the transaction
+   * began. Without a row they are null. Empty if only {@link WriteStrategy#read} can tell.
+   */
+  default Optional<Predicate<Write>> keeping(List<JsonPointer> fields) {
     return Optional.empty();
   }
 

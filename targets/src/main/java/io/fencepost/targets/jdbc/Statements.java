@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import static io.fencepost.targets.jdbc.delivery.Restores.setsState;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
@@ -13,6 +14,7 @@ import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.delivery.ReadGuard;
 import io.fencepost.targets.jdbc.delivery.RowVerdict;
 import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.values.PartDigest;
 import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -24,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +50,10 @@ final class Statements implements WriteStrategy {
   private final @Nullable OwnReads reads;
   private final boolean isGuarded;
 
-  Statements(Dialect dialect, String fenceName, OwnStatements own) {
+  private final boolean hasTyingFields;
+
+  Statements(Dialect dialect, String fenceName, OwnStatements own, boolean hasTyingFields) {
+    this.hasTyingFields = hasTyingFields;
     this.dialect = dialect;
     runner = new StatementRunner(dialect);
     fence = dialect.fenceTable(fenceName, false);
@@ -79,9 +85,9 @@ final class Statements implements WriteStrategy {
     return keepsNotes() && written.mayLackColumn();
   }
 
-  /** Only these two statements give a use to what was written. */
+  /** Only these give a use to what was written. */
   private boolean keepsNotes() {
-    return reads != null || delete != null;
+    return reads != null || delete != null || hasTyingFields;
   }
 
   @Override
@@ -126,6 +132,20 @@ final class Statements implements WriteStrategy {
                     .setMessage(RowVerdict.LACKS_PART)
                     .build())
             : Optional.ofNullable(guard).flatMap(it -> it.refusal(each, heldToken));
+      }
+
+      /** A row need not show the fields, so the part that was last written counts. */
+      @Override
+      public Optional<Predicate<Write>> keeping(List<JsonPointer> fields) {
+        return Optional.of(
+            each ->
+                fields.isEmpty()
+                    || notes
+                        .flatMap(it -> it.digestOf(each.getEntity()))
+                        .or(() -> WrittenParts.importedPartOf(each).map(PartDigest::of))
+                        .or(() -> Optional.of(PartDigest.DELETED).filter(it -> each.getFirst()))
+                        .filter(digest -> PartDigest.agreeIn(fields, digest, each.getValue()))
+                        .isPresent());
       }
 
       @Override

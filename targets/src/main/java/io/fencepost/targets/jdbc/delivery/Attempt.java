@@ -22,6 +22,7 @@ import io.fencepost.targets.jdbc.WriteStrategy;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.session.Step;
 import io.fencepost.targets.jdbc.session.Transactions;
+import io.fencepost.targets.jdbc.ties.TyingFields;
 import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -54,6 +55,7 @@ final class Attempt {
     AS_ONE
   }
 
+  private static final Answer LEFT = Answer.newBuilder().setWaits(true).build();
   private static final Set<Verdict> BY_THE_ROW = Set.of(Verdict.ROW_CHANGED, Verdict.UNADOPTED);
 
   private final WriteStrategy strategy;
@@ -71,6 +73,7 @@ final class Attempt {
   private SideEffects sideEffects = SideEffects.ROW_BY_ROW;
   private Optional<Step> lastCheck = Optional.empty();
   private Optional<WaitWatch> watch = Optional.empty();
+  private Optional<TyingFields> leavesTied = Optional.empty();
   private Optional<Predicate<SQLException>> siftsOut = Optional.empty();
 
   Attempt(
@@ -107,6 +110,14 @@ final class Attempt {
   void beLean(boolean independent) {
     isLean = true;
     isIndependent = independent;
+  }
+
+  /**
+   * It then applies only what is tied to nothing. Any other write that is no repeat gets no
+   * verdict, and nor do its entity's later ones.
+   */
+  void leaveTied(TyingFields tying) {
+    leavesTied = Optional.of(tying);
   }
 
   boolean isLean() {
@@ -158,6 +169,11 @@ final class Attempt {
             connection,
             writes.stream().filter(it -> FenceRule.seemsRepeated(it, tokenBefore(it))).toList());
     Set<Write> falseRepeats = Sets.difference(unlike, rows.onceApplied(unlike));
+    Predicate<Write> isTied =
+        leavesTied.isEmpty()
+            ? write -> false
+            : leavesTied.get().among(writes, rows, strategy, connection);
+    Set<String> left = new HashSet<>();
     for (Write write : writes) {
       long held = advanced.getOrDefault(write.getEntity(), tokenBefore(write));
       boolean differs =
@@ -172,6 +188,14 @@ final class Attempt {
       }
       if (answer.getVerdict() == Verdict.APPLIED) {
         answer = repeats.refusal(write, held).orElse(answer);
+      }
+      if (leavesTied.isPresent()
+          && answer.getVerdict() != Verdict.STALE
+          && (answer.getVerdict() != Verdict.APPLIED
+              || left.contains(write.getEntity())
+              || isTied.test(write))) {
+        left.add(write.getEntity());
+        answer = LEFT;
       }
       answers.add(withDataToken(answer, write));
       if (answer.getVerdict() == Verdict.APPLIED) {

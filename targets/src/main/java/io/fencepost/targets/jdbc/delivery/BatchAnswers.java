@@ -61,6 +61,9 @@ final class BatchAnswers {
       if (answer.getVerdict() == Verdict.APPLIED) {
         lastApplied = batch.get(places.get(i));
       }
+      if (answer.getWaits()) {
+        stopped.add(batch.get(places.get(i)).getEntity());
+      }
       boolean mayBeOwn = answer.getVerdict() == Verdict.STALE && inDoubt.get(places.get(i));
       answers.set(
           places.get(i), mayBeOwn ? answer.toBuilder().setTriedBefore(true).build() : answer);

@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc.delivery;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.math.IntMath;
@@ -55,7 +56,8 @@ import org.jspecify.annotations.Nullable;
  * Probes}.
  *
  * <p>A batch in the order of commits takes effect in that order. A write that is locked or failing
- * keeps its {@link Precedence}, until it passes or is refused.
+ * keeps its {@link Precedence}, until it passes or is refused. One of {@link Lanes} applies only
+ * what is tied to nothing.
  */
 public final class Delivery {
   /** Well within MariaDB's and MySQL's default packet. */
@@ -142,6 +144,7 @@ public final class Delivery {
   private final Sieve sieve;
   private final Probes probes;
   private final boolean inOrder;
+  private final Optional<Lanes.Lane> lane;
 
   /** Null until the first connection. */
   private volatile @Nullable Ties ties;
@@ -172,8 +175,16 @@ public final class Delivery {
   private int searchesSinceCommit;
   private int failuresInARow;
 
-  public Delivery(Shared shared, RepeatGuard repeats, List<Write> batch, BooleanSupplier mayLead) {
+  public Delivery(
+      Shared shared,
+      RepeatGuard repeats,
+      List<Write> batch,
+      BooleanSupplier mayLead,
+      Lanes.Role role) {
     this.shared = shared;
+    lane = role.lane();
+    ties = lane.map(Lanes.Lane::ties).orElse(null);
+    othersPass = role.othersPass();
     this.repeats = repeats;
     this.batch = batch;
     this.mayLead = mayLead;
@@ -361,6 +372,7 @@ public final class Delivery {
     List<Write> writes = writesOf(piece);
     Attempt attempt = shared.attempt(writes, repeats, manner(), isRehearsing);
     shared.ties().backstop().check(requireNonNull(ties)).ifPresent(attempt::checkLast);
+    lane.ifPresent(it -> attempt.leaveTied(it.tying()));
     if (onlySifts) {
       attempt.onlySift(this::isRefusal);
     } else if (piece.size() > 1 && !wasSurprised && shared.lean().isWorthTrying()) {
@@ -393,7 +405,7 @@ public final class Delivery {
       if (inOrder) {
         shared.suspects().forget(writes);
         othersPass |= mayBeOutage && !attempt.begun().isEmpty();
-      } else {
+      } else if (lane.isEmpty() || !attempt.begun().isEmpty()) {
         shared.suspects().acquit(writes);
       }
       shared.lockWaits().committed(watch.longestNanos());
@@ -437,7 +449,7 @@ public final class Delivery {
     if (turns.getFirst().split() == Suspects.Split.NEVER) {
       return Attempt.Manner.AS_ONE;
     }
-    if (requireNonNull(ties).needOrder()) {
+    if (mayBeTied()) {
       return Attempt.Manner.TIED;
     }
     return mayShareStatements && mayChangePlaces()
@@ -446,9 +458,11 @@ public final class Delivery {
   }
 
   private boolean mayChangePlaces() {
-    return !inOrder
-        && !requireNonNull(ties).needOrder()
-        && turns.getFirst().split() != Suspects.Split.NEVER;
+    return !inOrder && !mayBeTied() && turns.getFirst().split() != Suspects.Split.NEVER;
+  }
+
+  private boolean mayBeTied() {
+    return requireNonNull(ties).needOrder() && lane.isEmpty();
   }
 
   /** As much as one transaction may take, without the entities that can go no further. */
@@ -467,7 +481,7 @@ public final class Delivery {
     }
     int most =
         switch (turns.getFirst().split()) {
-          case AS_NEEDED -> Math.min(open.size(), shared.batchSizer().writes());
+          case AS_NEEDED -> Math.min(apartFromLocked(open), shared.batchSizer().writes());
           case ONE_BY_ONE -> Math.min(open.size(), 1);
           case NEVER -> open.size();
         };
@@ -479,6 +493,17 @@ public final class Delivery {
       pieces.addFirst(open.subList(until, open.size()));
     }
     return open.subList(0, until);
+  }
+
+  /**
+   * How many of them may share a transaction. One that has been waited for in vain goes alone, and
+   * is not waited for again, since all later batches would wait too.
+   */
+  private int apartFromLocked(List<Integer> open) {
+    int locked =
+        inOrder ? Iterables.indexOf(open, it -> shared.lockWaits().wasLocked(batch.get(it))) : -1;
+    waitsForLocks &= locked != 0;
+    return locked < 0 ? open.size() : Math.max(1, locked);
   }
 
   private static long bytesOf(Write write) {
@@ -599,7 +624,7 @@ public final class Delivery {
   }
 
   private boolean mayHaveOldTies() {
-    return batch.get(0).getCouldBeOrdered() && !hasRenewedTies;
+    return (batch.get(0).getCouldBeOrdered() || lane.isPresent()) && !hasRenewedTies;
   }
 
   private Map<KeyCatalogue.Name, String> unforeseenBy(SQLException failure) {
@@ -634,7 +659,7 @@ public final class Delivery {
     if (!refusals.isEmpty() && mayHaveOldTies()) {
       renewTies(connection, Map.of());
     }
-    if (lostRace || !mayChangePlaces()) {
+    if (lostRace || !mayChangePlaces() || hasOtherTies()) {
       return;
     }
     for (Integer place : piece) {
@@ -738,6 +763,7 @@ public final class Delivery {
     stopWaiting(piece, watch);
     if (piece.size() == 1) {
       String words = shared.words().apply(failure);
+      shared.lockWaits().noteLocked(batch.get(piece.get(0)));
       tryLater(piece.get(0), inOrder ? "A row that it needs is locked: " + words : words);
     } else {
       // An entity's first write is nearly always the one that meets its locked row.
@@ -909,8 +935,13 @@ public final class Delivery {
         batch.get(0).getCanWait() ? System.nanoTime() - startNanos > BACKLOG_NANOS : isLate();
     return hasHadItsTime && answers.hasAny()
         || lacksOrder()
+        || hasOtherTies()
         || failuresInARow >= MAX_FAILURES_IN_A_ROW
         || isRehearsing && (isLate() || !othersPass && failuresInARow >= MAX_FAILED_REHEARSALS);
+  }
+
+  private boolean hasOtherTies() {
+    return hasRenewedTies && lane.filter(it -> !it.ties().equals(ties)).isPresent();
   }
 
   private boolean isLate() {

@@ -1,6 +1,11 @@
 package io.fencepost.targets.jdbc.delivery;
 
+import com.google.common.cache.CacheBuilder;
+import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.Dialect;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Whether a delivery should wait for a row that is locked. As a rule it should, since most locks
@@ -12,6 +17,19 @@ public final class LockWaits {
   private static final long NO_WAITING_NANOS = 10_000_000_000L;
 
   private static final long SLOWNESS_NANOS = 60_000_000_000L;
+
+  /** After this long a write waits again, lest a queue for its row keep it out for ever. */
+  private static final Duration LOCK_REMEMBERED = Duration.ofMinutes(1);
+
+  private static final int MAX_LOCKED = 4_096;
+
+  /** The tokens of the writes that have met a lock, by their entities. */
+  private final Map<String, Long> locked =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_LOCKED)
+          .expireAfterWrite(LOCK_REMEMBERED)
+          .<String, Long>build()
+          .asMap();
 
   private final Dialect dialect;
   private volatile long timedOutNanos = System.nanoTime() - NO_WAITING_NANOS;
@@ -36,6 +54,16 @@ public final class LockWaits {
       hasCommittedSince = false;
       timedOutNanos = System.nanoTime();
     }
+  }
+
+  void noteLocked(Write write) {
+    if (!wasLocked(write)) {
+      locked.put(write.getEntity(), write.getToken());
+    }
+  }
+
+  boolean wasLocked(Write write) {
+    return Objects.equals(locked.get(write.getEntity()), write.getToken());
   }
 
   /** A slow write may have no time to be run twice. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.partitioningBy;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.google.common.collect.Maps;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Keeps one transaction's updates from destroying what someone else has put into their rows. An
@@ -135,6 +137,14 @@ public final class RowGuard implements RowChanges {
     return Optional.ofNullable(looks.get(write.getEntity()))
         .filter(look -> look.refuses(write))
         .map(look -> RowVerdict.refusal(look.why(), heldToken));
+  }
+
+  @Override
+  public Optional<Predicate<Write>> keeping(List<JsonPointer> fields) {
+    return rows.keeping(fields)
+        .map(
+            test ->
+                write -> test.test(write, requireNonNull(looks.get(write.getEntity())).found()));
   }
 
   @Override

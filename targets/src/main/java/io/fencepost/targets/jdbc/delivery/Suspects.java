@@ -139,6 +139,10 @@ public final class Suspects {
     return turns;
   }
 
+  synchronized boolean isSuspect(Write write) {
+    return groups.containsKey(write.getEntity());
+  }
+
   synchronized boolean hasFailedAlone(Write write) {
     Group group = groups.get(write.getEntity());
     return group != null && group.alone != null;

@@ -17,10 +17,17 @@ public final class BacklogPlaces {
   private static final int KEPT_CONNECTIONS = 2;
 
   private final ArrayDeque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
+  private final int size;
   private int free;
 
   public BacklogPlaces(int connections) {
-    free = Math.max(1, connections - KEPT_CONNECTIONS);
+    size = Math.max(1, connections - KEPT_CONNECTIONS);
+    free = size;
+  }
+
+  /** The lanes of one batch may take as many. */
+  public int size() {
+    return size;
   }
 
   /** A batch that gets no place in time is answered as one that the database did not reach. */

@@ -33,6 +33,7 @@ public final class KnownTies {
   private final List<SqlSketch.Written> own = new ArrayList<>();
   private final List<String> statements;
   private final JdbcOptions options;
+  private final Declarations declarations;
   private volatile @Nullable Known known;
   private volatile long busyNanos = System.nanoTime();
   private volatile String whyOrdered = "";
@@ -50,6 +51,7 @@ public final class KnownTies {
     }
     statements = List.of(options.getStatements().getWrite(), options.getStatements().getDelete());
     this.options = options;
+    declarations = new Declarations(options);
   }
 
   /** As of the last search, which a delivery made. Empty if the database is not ordered. */
@@ -94,7 +96,7 @@ public final class KnownTies {
 
   /** Whether the operator has said that the department's code ties nothing, but for exceptions. */
   public boolean isCodeDeclared() {
-    return options.getIndependentEntities();
+    return declarations.coverCode();
   }
 
   public Backstop backstop() {
@@ -115,10 +117,10 @@ public final class KnownTies {
     try {
       Ties found =
           backstop.complete(
-              new TieSearch(catalogue, connection)
+              new TieSearch(catalogue, connection, declarations)
                   .run(own, statements, options.getEventsMap().values()),
               unforeseen);
-      return options.getIndependentEntities() ? found.withoutDoubts() : found;
+      return isCodeDeclared() ? found.withoutDoubts() : found;
     } catch (SQLException failure) {
       if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {
         throw failure;
@@ -130,8 +132,11 @@ public final class KnownTies {
   /** Empty if any update may be tied to any other. */
   public Optional<TyingFields> tyingFields(Ties ties) {
     return ties.tying()
-        .filter(columns -> ties.doubts().isEmpty() && !options.hasStatements())
-        .flatMap(columns -> TyingFields.of(columns, options.getColumns()));
+        .filter(
+            tying ->
+                ties.doubts().isEmpty()
+                    && (!options.hasStatements() || declarations.haveExceptions()))
+        .flatMap(tying -> TyingFields.of(tying, options));
   }
 
   /** The tables may be others by the time that the database is back. */

@@ -71,15 +71,19 @@ final class TieSearch {
   /** No delivery deletes its rows, or changes their keys. */
   private final Set<Name> fence = new HashSet<>();
 
-  TieSearch(KeyCatalogue catalogue, Connection connection) {
-    this(catalogue, connection, new HashMap<>(), Standard.PROVEN);
+  private final Declarations declarations;
+
+  TieSearch(KeyCatalogue catalogue, Connection connection, Declarations declarations) {
+    this(catalogue, connection, declarations, new HashMap<>(), Standard.PROVEN);
   }
 
   private TieSearch(
       KeyCatalogue catalogue,
       Connection connection,
+      Declarations declarations,
       Map<List<Object>, List<Table>> tables,
       Standard standard) {
+    this.declarations = declarations;
     this.tables = tables;
     this.standard = standard;
     this.catalogue = catalogue;
@@ -111,7 +115,7 @@ final class TieSearch {
     }
     List<Key> between = new ArrayList<>();
     for (Key key : keys) {
-      if (ties(key)) {
+      if (ties(key) && !declarations.lift(key)) {
         between.add(key);
       } else {
         doubtCascades(key);
@@ -123,7 +127,8 @@ final class TieSearch {
     List<Key> certain = new ArrayList<>(between);
     if (standard == Standard.PROVEN && !between.isEmpty()) {
       // A key is found only if it ties whatever the expressions of the entity's key may give.
-      TieSearch lenient = new TieSearch(catalogue, connection, tables, Standard.POSSIBLE);
+      TieSearch lenient =
+          new TieSearch(catalogue, connection, declarations, tables, Standard.POSSIBLE);
       certain.retainAll(lenient.run(own, statements, events).between());
     }
     between.stream()
@@ -142,8 +147,46 @@ final class TieSearch {
             .map(Key::deferrable)
             .filter(it -> !it.isEmpty())
             .toList(),
-        tyingColumns(own.get(own.size() - 1), between, partsReachFurther),
+        tying(own.get(own.size() - 1), between, certain, partsReachFurther),
+        declarations.haveExceptions(),
         outlines);
+  }
+
+  /**
+   * Under a declaration only the keys that were found for certain count. One that code can meet
+   * still ties every update, unless the exceptions are named.
+   */
+  private Optional<Ties.Tying> tying(
+      Written ofParts, List<Key> between, List<Key> certain, boolean partsReachFurther)
+      throws SQLException {
+    List<Table> found = tablesNamed(ofParts.table(), "");
+    if (declarations.coverCode() && found.size() == 1) {
+      Name table = found.get(0).name();
+      boolean areOutOfCodesReach =
+          found.get(0).view().isEmpty()
+              && writers.count(table) == 1
+              && certain.stream().allMatch(key -> isWithin(table, key));
+      if (areOutOfCodesReach || declarations.haveExceptions()) {
+        Set<String> columns = new HashSet<>();
+        certain.forEach(key -> columns.addAll(columnsIn(table, key)));
+        // A view's columns may have other names than those that the keys behind it look at.
+        boolean hasUnseenColumns = found.get(0).view().isPresent() && !certain.isEmpty();
+        columns.addAll(hasUnseenColumns ? List.of("") : List.of());
+        return Optional.of(new Ties.Tying(columns, /* byAllEvents= */ false));
+      }
+    }
+    return tyingColumns(ofParts, between, partsReachFurther)
+        .map(columns -> new Ties.Tying(columns, /* byAllEvents= */ true));
+  }
+
+  private static boolean isWithin(Name table, Key key) {
+    return key.table().equals(table) && (key.parent() == null || table.equals(key.parent()));
+  }
+
+  private static List<String> columnsIn(Name table, Key key) {
+    List<String> columns = new ArrayList<>(key.table().equals(table) ? key.reads() : List.of());
+    columns.addAll(table.equals(key.parent()) ? key.parentColumns() : List.of());
+    return columns;
   }
 
   /** Empty unless nothing but the part decides the values that those keys see of it. */
@@ -156,13 +199,10 @@ final class TieSearch {
     Name table = found.get(0).name();
     Set<String> columns = new HashSet<>();
     for (Key key : between) {
-      boolean isChild = key.table().equals(table);
-      boolean isParent = table.equals(key.parent());
-      if (partsReachFurther && !(isChild && (isParent || key.parent() == null))) {
+      if (partsReachFurther && !isWithin(table, key)) {
         return Optional.empty();
       }
-      columns.addAll(isChild ? key.reads() : List.of());
-      columns.addAll(isParent ? key.parentColumns() : List.of());
+      columns.addAll(columnsIn(table, key));
     }
     boolean othersWrite =
         requireNonNull(uses.get(table)).writes.stream()

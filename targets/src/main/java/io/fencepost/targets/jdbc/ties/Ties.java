@@ -21,7 +21,8 @@ import java.util.Set;
  * @param outside foreign keys to or from a table that deliveries do not write
  * @param doubts each says why the order of entities may matter although no key shows it
  * @param deferrable as {@code SET CONSTRAINTS} names them
- * @param tying the columns by which alone a part can meet those keys, if that is known
+ * @param tying empty if any update may be tied
+ * @param isDeclaredTied whether the operator has named events or fields that tie
  * @param outlines those of all the tables that a delivery may write
  */
 public record Ties(
@@ -29,8 +30,15 @@ public record Ties(
     List<Key> outside,
     List<String> doubts,
     List<String> deferrable,
-    Optional<Set<String>> tying,
+    Optional<Tying> tying,
+    boolean isDeclaredTied,
     Map<Name, String> outlines) {
+  /**
+   * @param columns those by which alone a part can meet the keys
+   * @param byAllEvents whether any event may meet them
+   */
+  record Tying(Set<String> columns, boolean byAllEvents) {}
+
   static final Ties UNKNOWN =
       new Ties(
           List.of(),
@@ -38,13 +46,14 @@ public record Ties(
           List.of("the catalogue cannot be read"),
           List.of(),
           Optional.empty(),
+          false,
           Map.of());
 
   private static final String IN_ORDER =
       "So this database gets all updates in the order of their commits, one batch at a time, and after an outage new ones that may be tied to the backlog wait for it.";
 
   public boolean needOrder() {
-    return !between.isEmpty() || !doubts.isEmpty();
+    return !between.isEmpty() || !doubts.isEmpty() || isDeclaredTied;
   }
 
   /** Empty unless it needs order. */
@@ -53,6 +62,9 @@ public record Ties(
         between.isEmpty()
             ? String.join(", and ", doubts)
             : "entities are tied together by " + listed(between);
+    if (why.isEmpty() && isDeclaredTied) {
+      why = "its options name tied_events or tying_fields";
+    }
     // The department's names reach terminals.
     return CharMatcher.javaIsoControl().replaceFrom(why, '?');
   }
@@ -62,7 +74,8 @@ public record Ties(
   }
 
   Ties with(List<String> otherDoubts, Map<Name, String> otherOutlines) {
-    return new Ties(between, outside, otherDoubts, deferrable, tying, otherOutlines);
+    return new Ties(
+        between, outside, otherDoubts, deferrable, tying, isDeclaredTied, otherOutlines);
   }
 
   /** For the present transaction. Triggers are left as they are. */

@@ -5,37 +5,49 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.RowChanges;
 import io.fencepost.targets.jdbc.WriteStrategy;
 import io.fencepost.targets.jdbc.values.Fields;
 import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * The fields of a part that keys between entities can see. An update that changes none of them,
- * deletes nothing and has no events may change places with any other entity's.
+ * What ties an update to other entities'. One that changes none of these fields of its part,
+ * deletes nothing and has no tied event may change places with any other entity's.
  *
  * @param anyRowTies whether it matters that a row exists, although those fields are null
+ * @param tiedEvents their types
+ * @param areInRows whether {@link WriteStrategy#read} shows the fields
  */
-public record TyingFields(List<JsonPointer> fields, boolean anyRowTies) {
+public record TyingFields(
+    List<JsonPointer> fields, boolean anyRowTies, Set<String> tiedEvents, boolean areInRows) {
   private static final int ROWS_AT_ONCE = 256;
 
-  /** Empty if one of the columns gets its value from elsewhere, as a generated one does. */
-  static Optional<TyingFields> of(Set<String> columns, ColumnMapping mapping) {
-    List<JsonPointer> fields = new ArrayList<>();
+  /**
+   * Empty if one of the columns gets its value from elsewhere, as a generated one does, and the
+   * operator has not named the fields behind it.
+   */
+  static Optional<TyingFields> of(Ties.Tying found, JdbcOptions options) {
+    ColumnMapping mapping = options.getColumns();
+    Set<JsonPointer> fields = new LinkedHashSet<>();
+    options.getTyingFieldsList().forEach(field -> fields.add(Fields.pointer(field)));
     boolean anyRowTies = false;
-    for (String column : columns) {
+    for (String column : found.columns()) {
       List<JsonPointer> mapped =
           mapping.getFieldsMap().entrySet().stream()
               .filter(it -> it.getKey().equalsIgnoreCase(column))
@@ -46,20 +58,52 @@ public record TyingFields(List<JsonPointer> fields, boolean anyRowTies) {
           || column.equalsIgnoreCase(mapping.getKeyColumn())) {
         anyRowTies = true;
       } else if (mapped.isEmpty()) {
-        return Optional.empty();
+        if (options.getTyingFieldsCount() == 0) {
+          return Optional.empty();
+        }
+        anyRowTies = true;
       }
     }
-    return Optional.of(new TyingFields(fields, anyRowTies));
+    Set<String> tiedEvents =
+        Set.copyOf(
+            found.byAllEvents() ? options.getEventsMap().keySet() : options.getTiedEventsList());
+    return Optional.of(
+        new TyingFields(List.copyOf(fields), anyRowTies, tiedEvents, !options.hasStatements()));
   }
 
-  /** The places of such updates in the batch. It reads their rows, and locks none. */
+  public boolean tiesWhateverTheRow(Write write) {
+    return write.getKind() == Write.Kind.RESTORE
+        || write.getKind() == Write.Kind.UPDATE && write.getValue().isEmpty()
+        || write.getEventsList().stream().anyMatch(event -> tiedEvents.contains(event.getType()));
+  }
+
+  /**
+   * Tells which are tied, of a transaction's writes that follow their entities' tokens or untied
+   * writes.
+   */
+  public Predicate<Write> among(
+      List<Write> writes, RowChanges rows, WriteStrategy strategy, Connection connection)
+      throws SQLException {
+    Predicate<Write> keepsFields = rows.keeping(fields).orElse(null);
+    if (keepsFields == null) {
+      Set<Write> untied = Sets.newIdentityHashSet();
+      untiedAmong(writes, strategy, connection).stream().forEach(it -> untied.add(writes.get(it)));
+      return write -> !untied.contains(write);
+    }
+    return write ->
+        tiesWhateverTheRow(write)
+            || write.getKind() == Write.Kind.UPDATE
+                && (anyRowTies && !rows.hasRow(write.getEntity()) || !keepsFields.test(write));
+  }
+
+  /** The places of the untied updates in the batch. It reads their rows, and locks none. */
   public BitSet untiedAmong(List<Write> batch, WriteStrategy strategy, Connection connection)
       throws SQLException {
     Map<String, HeldRow> rows = new HashMap<>();
     List<String> entities = batch.stream().map(Write::getEntity).distinct().toList();
     for (List<String> some : Lists.partition(entities, ROWS_AT_ONCE)) {
       strategy
-          .read(connection, some, /* withValues= */ true)
+          .read(connection, some, /* withValues= */ areInRows)
           .forEach(row -> rows.put(row.getEntity(), row));
     }
     BitSet untied = new BitSet();
@@ -73,7 +117,7 @@ public record TyingFields(List<JsonPointer> fields, boolean anyRowTies) {
         ByteString after = keepsValue ? row.getValue() : write.getValue();
         untied.set(
             place,
-            write.getEventsCount() == 0 && (keepsValue || agree(after, row.getValue(), strategy)));
+            !tiesWhateverTheRow(write) && (keepsValue || agree(after, row.getValue(), strategy)));
         rows.put(
             row.getEntity(), row.toBuilder().setToken(write.getToken()).setValue(after).build());
       }
@@ -82,8 +126,8 @@ public record TyingFields(List<JsonPointer> fields, boolean anyRowTies) {
   }
 
   private boolean agree(ByteString part, ByteString before, WriteStrategy strategy) {
-    if (part.isEmpty()) {
-      return false;
+    if (!areInRows) {
+      return fields.isEmpty() && !anyRowTies;
     }
     try {
       List<JsonNode> values = Fields.split(part, fields);

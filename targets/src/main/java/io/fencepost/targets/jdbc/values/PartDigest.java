@@ -2,7 +2,9 @@ package io.fencepost.targets.jdbc.values;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow.Since;
@@ -85,6 +87,23 @@ public final class PartDigest {
                 row.propertyStream()
                     .allMatch(field -> objects.stream().anyMatch(known -> isAsIn(known, field))))
         .isPresent();
+  }
+
+  /** Whether a part is sure to have those fields as the earlier one had. A deleted one had none. */
+  public static boolean agreeIn(List<JsonPointer> fields, String earlier, ByteString part) {
+    Set<Long> had = earlier.equals(DELETED) ? Set.of() : fieldsIn(earlier).orElse(null);
+    JsonNode now = objectIn(part).orElse(null);
+    return had != null
+        && now != null
+        && fields.stream()
+            .map(JsonPointer::getMatchingProperty)
+            .allMatch(
+                name ->
+                    name != null
+                        && isAsIn(
+                            had,
+                            Map.entry(
+                                name, now.has(name) ? now.get(name) : NullNode.getInstance())));
   }
 
   /** The fields of a part that the earlier value had, and that what is held now lacks. */

@@ -1,0 +1,264 @@
+package io.fencepost.targets.jdbc.delivery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Answer.Verdict;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.ties.Ties;
+import io.fencepost.targets.jdbc.ties.TyingFields;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one batch of a database whose entities are tied together. Most of its updates are tied to
+ * nothing all the same. Those go first, in lanes that run side by side, each a {@link Delivery} on
+ * a connection of its own. A lane learns from the rows that it has locked which updates are tied,
+ * and leaves them. One more delivery then takes all that is left, in the order of commits.
+ *
+ * <p>An entity stays in one lane, and a lane is a stretch of the keys' hashes, so that a shard has
+ * to keep witnesses of only a few. See journal/lanes.md.
+ */
+public final class Lanes {
+  /** For fewer, a second transaction costs more than the first one saves. */
+  private static final int WRITES_WORTH_LANES = 64;
+
+  /** What any transaction costs is about a fifth of what these cost. */
+  private static final int WRITES_OF_A_LANE = 200;
+
+  /** A key's refusal is not among them, since the update may pass in its turn. */
+  private static final Set<Verdict> FINAL =
+      Set.of(Verdict.APPLIED, Verdict.STALE, Verdict.REJECTED);
+
+  /**
+   * What a delivery must know of the others that share its batch.
+   *
+   * @param lane present if it is one
+   * @param othersPass whether those have applied some write
+   */
+  public record Role(Optional<Lane> lane, boolean othersPass) {
+    public static final Role ALONE = new Role(Optional.empty(), false);
+  }
+
+  /** A lane stops if the ties prove to be others than these. */
+  record Lane(Ties ties, TyingFields tying) {}
+
+  /** Runs one {@link Delivery}. */
+  public interface Deliverer {
+    CompletableFuture<List<Answer>> deliver(List<Write> writes, Role role);
+  }
+
+  private final Delivery.Shared shared;
+  private final List<Write> batch;
+  private final Deliverer deliverer;
+  private final List<Answer> answers;
+  private @Nullable Throwable failure;
+  private boolean hasUnreached;
+  private int ended;
+
+  public Lanes(Delivery.Shared shared, List<Write> batch, Deliverer deliverer) {
+    this.shared = shared;
+    this.batch = batch;
+    this.deliverer = deliverer;
+    answers = new ArrayList<>(Collections.nCopies(batch.size(), Answer.getDefaultInstance()));
+  }
+
+  /** It takes no connection, and no time to speak of. */
+  public static boolean maySuit(Delivery.Shared shared, List<Write> batch) {
+    return batch.get(0).getOutOfTurn()
+        || batch.get(0).getCommittedUs() != 0
+            && (batch.size() >= WRITES_WORTH_LANES
+                || batch.stream().anyMatch(write -> isTroubled(shared, write)));
+  }
+
+  public CompletableFuture<List<Answer>> run(Ties ties, int mostLanes) {
+    Optional<TyingFields> tying = shared.ties().tyingFields(ties).filter(it -> ties.needOrder());
+    if (tying.isEmpty()) {
+      return deliverer.deliver(batch, Role.ALONE);
+    }
+    Role role = new Role(Optional.of(new Lane(ties, tying.get())), false);
+    List<CompletableFuture<?>> lanes = new ArrayList<>();
+    for (List<Integer> places : divide(hopefulBy(tying.get()), mostLanes)) {
+      List<Write> writes = writesAt(places);
+      writes.set(
+          0,
+          writes.get(0).toBuilder()
+              .clearCommittedUs()
+              .clearCouldBeOrdered()
+              .clearOutOfTurn()
+              .build());
+      lanes.add(
+          deliverer
+              .deliver(writes, role)
+              .handle((given, thrown) -> endLane(places, given, thrown)));
+    }
+    return CompletableFuture.allOf(lanes.toArray(CompletableFuture[]::new))
+        .thenCompose(done -> deliverTheRest());
+  }
+
+  /** A lane would have to be halved again and again to find it once more. */
+  private static boolean isTroubled(Delivery.Shared shared, Write write) {
+    return shared.lockWaits().wasLocked(write) || shared.suspects().isSuspect(write);
+  }
+
+  /** The writes that may prove to be untied, with all of their entities' earlier ones. */
+  private List<Integer> hopefulBy(TyingFields tying) {
+    Set<String> left = new HashSet<>();
+    List<Integer> places = new ArrayList<>();
+    for (int place = 0; place < batch.size(); place++) {
+      Write write = batch.get(place);
+      if (write.getOnlyRehearsed()
+          || tying.tiesWhateverTheRow(write)
+          || isTroubled(shared, write)) {
+        left.add(write.getEntity());
+      } else if (!left.contains(write.getEntity())) {
+        places.add(place);
+      }
+    }
+    return places;
+  }
+
+  /** Into lanes of about the same length, each in the batch's order. */
+  private List<List<Integer>> divide(List<Integer> places, int mostLanes) {
+    int count = Math.max(1, Math.min(mostLanes, places.size() / WRITES_OF_A_LANE));
+    long[] hashes =
+        places.stream().mapToLong(it -> KeyHash.of(batch.get(it).getEntity())).toArray();
+    long[] sorted = hashes.clone();
+    Arrays.sort(sorted);
+    long[] bounds =
+        IntStream.range(1, count).mapToLong(lane -> sorted[lane * sorted.length / count]).toArray();
+    List<List<Integer>> lanes = new ArrayList<>();
+    IntStream.range(0, count).forEach(lane -> lanes.add(new ArrayList<>()));
+    for (int i = 0; i < hashes.length; i++) {
+      int found = Arrays.binarySearch(bounds, hashes[i]);
+      lanes.get(found < 0 ? -found - 1 : found + 1).add(places.get(i));
+    }
+    lanes.removeIf(List::isEmpty);
+    return lanes;
+  }
+
+  private synchronized boolean endLane(
+      List<Integer> places, @Nullable List<Answer> given, @Nullable Throwable thrown) {
+    if (given == null) {
+      failure = thrown;
+      places.forEach(place -> answers.set(place, failed(thrown)));
+      hasUnreached = true;
+      return false;
+    }
+    int number = ++ended;
+    Set<String> left = new HashSet<>();
+    for (int i = 0; i < places.size(); i++) {
+      Answer answer = given.get(i);
+      String entity = batch.get(places.get(i)).getEntity();
+      if (left.contains(entity)) {
+        continue;
+      }
+      if (FINAL.contains(answer.getVerdict())) {
+        answers.set(places.get(i), answer.toBuilder().setLane(number).build());
+        continue;
+      }
+      left.add(entity);
+      if (hasVerdict(answer)) {
+        answers.set(places.get(i), Answer.newBuilder().setTriedBefore(true).build());
+      } else {
+        answers.set(places.get(i), answer);
+        hasUnreached |= !answer.getWaits();
+      }
+    }
+    return true;
+  }
+
+  /**
+   * What a lane has not reached may be tied, so nothing that may be tied can go without it. And all
+   * of it would be too much for one connection.
+   */
+  private synchronized CompletableFuture<List<Answer>> deliverTheRest() {
+    List<Integer> rest =
+        IntStream.range(0, batch.size())
+            .filter(it -> !hasVerdict(answers.get(it)))
+            .boxed()
+            .toList();
+    boolean hasAny = rest.size() < batch.size();
+    if (failure != null && !hasAny) {
+      return failedFuture(failure);
+    }
+    if (rest.isEmpty() || hasUnreached && hasAny) {
+      return completedFuture(List.copyOf(answers));
+    }
+    if (batch.get(0).getOutOfTurn() && areAllTied(rest)) {
+      rest.forEach(place -> answers.set(place, Answer.newBuilder().setWaits(true).build()));
+      return completedFuture(List.copyOf(answers));
+    }
+    boolean othersPass = answers.stream().anyMatch(it -> it.getVerdict() == Verdict.APPLIED);
+    CompletableFuture<List<Answer>> last =
+        deliverer.deliver(writesAt(rest), new Role(Optional.empty(), othersPass));
+    return hasAny
+        ? last.exceptionally(thrown -> Collections.nCopies(rest.size(), failed(thrown)))
+            .thenApply(given -> endRest(rest, given))
+        : last;
+  }
+
+  private boolean areAllTied(List<Integer> rest) {
+    Set<String> met = new HashSet<>();
+    return rest.stream()
+        .filter(place -> met.add(batch.get(place).getEntity()))
+        .allMatch(place -> answers.get(place).getWaits());
+  }
+
+  private synchronized List<Answer> endRest(List<Integer> rest, List<Answer> given) {
+    Set<String> tried = new HashSet<>();
+    for (int i = 0; i < rest.size(); i++) {
+      String entity = batch.get(rest.get(i)).getEntity();
+      if (answers.get(rest.get(i)).getTriedBefore()) {
+        tried.add(entity);
+      }
+      // A courier heeds no verdict beside a wish for order. Its next batch is told.
+      Answer.Builder answer =
+          given.get(i).toBuilder().setLane(ended + 1).clearNeedsOrder().clearUntied();
+      if (answer.getVerdict() == Verdict.STALE && tried.contains(entity)) {
+        answer.setTriedBefore(true);
+      }
+      answers.set(rest.get(i), answer.build());
+    }
+    answers.set(0, answers.get(0).toBuilder().setUntied(given.get(0).getUntied()).build());
+    return List.copyOf(answers);
+  }
+
+  /** The first of them says of the batch what the batch's own first does. */
+  private List<Write> writesAt(List<Integer> places) {
+    List<Write> writes = new ArrayList<>(Lists.transform(places, batch::get));
+    Write head = batch.get(0);
+    writes.set(
+        0,
+        writes.get(0).toBuilder()
+            .setCouldBeOrdered(head.getCouldBeOrdered())
+            .setOutOfTurn(head.getOutOfTurn())
+            .setCanWait(head.getCanWait())
+            .build());
+    return writes;
+  }
+
+  private static boolean hasVerdict(Answer answer) {
+    return answer.getVerdict() != Verdict.VERDICT_UNSPECIFIED;
+  }
+
+  /** A call's failure has a message that is safe to show. */
+  private static Answer failed(@Nullable Throwable thrown) {
+    return Answer.newBuilder()
+        .setMessage(
+            thrown == null ? "" : String.valueOf(Throwables.getRootCause(thrown).getMessage()))
+        .build();
+  }
+}
