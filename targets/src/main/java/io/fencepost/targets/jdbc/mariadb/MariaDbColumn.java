@@ -37,6 +37,8 @@ public record MariaDbColumn(
     implements Column {
   private static final Pattern GENERATED = Pattern.compile("(?i)(VIRTUAL|STORED) GENERATED");
 
+  private static final ValueForm FREE_TEXT = new ValueForm.Flagged();
+
   /** No UTF-8 begins with these. The first comes before a value's own bytes. */
   private static final byte RAW = (byte) 0xff;
 
@@ -110,7 +112,7 @@ public record MariaDbColumn(
 
   @Override
   public ValueForm form() {
-    return isFreeText() ? new ValueForm.Flagged() : encoding.form;
+    return isFreeText() ? FREE_TEXT : encoding.form;
   }
 
   /** Zero and invalid dates, an enum's error value, and what FLOAT(M,D) would round again. */
@@ -118,7 +120,7 @@ public record MariaDbColumn(
   public boolean isIrreplaceable() {
     return switch (encoding) {
       case JSON, TIMESTAMP -> true;
-      case TIME -> type().startsWith("date");
+      case TIME -> isOfType("date");
       case TEXT -> !isFreeText();
       case FLOAT, DOUBLE -> declared.contains(",");
       default -> false;
@@ -214,7 +216,12 @@ public record MariaDbColumn(
   }
 
   private boolean isFreeText() {
-    return encoding == Encoding.TEXT && !type().equals("enum") && !type().equals("set");
+    return encoding == Encoding.TEXT && !isOfType("enum") && !isOfType("set");
+  }
+
+  /** It is asked for every value, so it takes no regular expression. */
+  private boolean isOfType(String start) {
+    return declared.regionMatches(/* ignoreCase= */ true, 0, start, 0, start.length());
   }
 
   /** An earlier version adopted whatever was not UTF-8 as U+FFFD, which must not replace it. */

@@ -1,9 +1,11 @@
 package io.fencepost.targets.jdbc.postgres;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import io.fencepost.protocol.Limits;
 import io.fencepost.targets.jdbc.values.Column;
 import io.fencepost.targets.jdbc.values.Fields;
@@ -134,7 +136,13 @@ record PostgresColumn(
     if (isNested && field.isContainerNode()) {
       return field.toString();
     }
-    return TextNode.valueOf(isJson ? JsonText.textOf(field) : Fields.text(field)).toString();
+    return quoted(isJson ? JsonText.textOf(field) : requireNonNull(Fields.text(field)));
+  }
+
+  static String quoted(String text) {
+    StringBuilder json = new StringBuilder(text.length() + 2).append('"');
+    JsonStringEncoder.getInstance().quoteAsString(text, json);
+    return json.append('"').toString();
   }
 
   private static String withLongNumbersQuoted(String json) {

@@ -4,7 +4,6 @@ import static io.fencepost.targets.jdbc.Handover.Settings.FOR_TRIGGERS;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import io.fencepost.targets.jdbc.KeyColumn;
 import io.fencepost.targets.jdbc.Layout;
 import io.fencepost.targets.jdbc.ReadBudget;
@@ -314,7 +313,7 @@ final class PostgresRows implements TableSql {
   private String json(List<Row> rows, Set<Integer> unchanged) throws RejectedValue {
     StringBuilder json = new StringBuilder();
     for (Row row : rows) {
-      json.append(json.isEmpty() ? "{\"k\":" : ",{\"k\":").append(TextNode.valueOf(row.key()));
+      json.append(json.isEmpty() ? "{\"k\":" : ",{\"k\":").append(PostgresColumn.quoted(row.key()));
       for (int i = 0; i < columns.size(); i++) {
         if (!unchanged.contains(i)) {
           json.append(",\"c").append(i).append("\":");

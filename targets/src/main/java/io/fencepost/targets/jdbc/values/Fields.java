@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.JsonParsers;
 import io.fencepost.protocol.JsonTrees;
@@ -37,6 +38,11 @@ public final class Fields {
    */
   public static final int MAX_NULLS = 1_000;
 
+  private static final int MAX_PLAIN_CHARS = 10_000;
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final CharMatcher NOT_PLAIN_IN_A_STRING =
+      CharMatcher.forPredicate(it -> it < ' ' || it == '"' || it == '\\').precomputed();
+
   private Fields() {}
 
   public static JsonPointer pointer(String field) {
@@ -44,7 +50,24 @@ public final class Fields {
   }
 
   public static JsonNode parse(String json) throws RejectedValue {
-    return parse(PARSERS, json);
+    JsonNode plain = json.length() > MAX_PLAIN_CHARS ? null : plainValueOf(json);
+    return plain != null ? plain : parse(PARSERS, json);
+  }
+
+  /**
+   * A small whole number, or a string without escapes. Most cells are, and making a parser costs
+   * more than reading one. Null for anything else.
+   */
+  private static @Nullable JsonNode plainValueOf(String json) {
+    int last = json.length() - 1;
+    if (last > 0 && json.charAt(0) == '"') {
+      return NOT_PLAIN_IN_A_STRING.indexIn(json, 1) == last && json.charAt(last) == '"'
+          ? NODES.textNode(json.substring(1, last))
+          : null;
+    }
+    boolean isSmallNumber =
+        last >= 0 && last < 9 && DIGITS.matchesAllOf(json) && (last == 0 || json.charAt(0) != '0');
+    return isSmallNumber ? NODES.numberNode(Integer.parseInt(json)) : null;
   }
 
   static JsonNode parse(JsonParsers limits, String json) throws RejectedValue {
@@ -83,7 +106,16 @@ public final class Fields {
 
   /** A driver would send a question mark in place of half a surrogate pair. */
   static boolean isUnicode(JsonNode value) {
-    return UTF_8.newEncoder().canEncode(Objects.toString(text(value)));
+    if (!value.isTextual() && !value.isContainerNode()) {
+      return true;
+    }
+    String text = Objects.toString(text(value));
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return UTF_8.newEncoder().canEncode(text);
+      }
+    }
+    return true;
   }
 
   public static List<JsonNode> split(ByteString part, List<JsonPointer> fields)
