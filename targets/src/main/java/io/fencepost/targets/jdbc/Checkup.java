@@ -36,7 +36,7 @@ record Checkup(
     if (findings.stream().noneMatch(it -> it.getLevel() == Finding.Level.PROBLEM)) {
       findings.addAll(step(connection, "durability", this::checkReach));
     }
-    findings.addAll(step(connection, "constraints", on -> ties.search(on).findings()));
+    findings.addAll(step(connection, "constraints", ties::check));
     findings.addAll(step(connection, "existing rows", this::checkExistingRows));
     return findings;
   }

@@ -1,5 +1,6 @@
 package io.fencepost.harness.sim;
 
+import java.util.function.ToIntFunction;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
@@ -42,6 +43,8 @@ final class DatabaseModel {
 
   final Rejections rejections = new Rejections();
   final LockedRows lockedRows;
+
+ ToIntFunction<Write> laneOf = write -> 0;
 
   private final World world;
   private final Database listing;
@@ -291,7 +294,8 @@ final class DatabaseModel {
         stopped.add(write.getEntity());
       }
       long token = tokens.getOrDefault(write.getEntity(), 0L);
-      answers.add(Answer.newBuilder().setVerdict(verdict).setToken(token).build());
+      int lane = laneOf.applyAsInt(write);
+      answers.add(Answer.newBuilder().setVerdict(verdict).setToken(token).setLane(lane).build());
       world.tell(
           () ->
               "%s -> %s: %s %d after %d is %s, at %d"

@@ -1,5 +1,6 @@
 package io.fencepost.harness.sim;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -57,6 +58,23 @@ class WitnessTest {
       }
 
       story.database.restore(standby);
+      story.writeFor(NOTICED_WITHIN_MICROS);
+
+      assertThat(story.alarms()).as("seed %d", seed).hasSize(1);
+    }
+  }
+
+  @Test
+  void theLossOfOneLaneIsNoticedThoughTheRestOfItsBatchStays() {
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      Story story = new Story(seed);
+      String lost = "patient/" + (10 + seed);
+      story.database.laneOf = write -> write.getEntity().equals(lost) ? 2 : 1;
+      while (story.database.tokenOf(lost) == 0) {
+        story.writeFor(1);
+      }
+
+      story.database.restore(Maps.filterKeys(story.database.backUp(), it -> !it.equals(lost)));
       story.writeFor(NOTICED_WITHIN_MICROS);
 
       assertThat(story.alarms()).as("seed %d", seed).hasSize(1);

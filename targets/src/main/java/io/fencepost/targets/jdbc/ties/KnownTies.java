@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc.ties;
 
 import io.fencepost.protocol.ColumnMapping;
+import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.jdbc.Dialect;
@@ -108,11 +109,13 @@ public final class KnownTies {
     return catalogue.hasQueueForRow(connection, backstop.namesOfWritten(ties));
   }
 
-  /** A catalogue that is kept from this account stops no delivery. */
-  public Ties search(Connection connection) throws SQLException {
-    return search(connection, Map.of());
+  /** What is tied, what that costs, and the declarations that would lift it. */
+  public List<Finding> check(Connection connection) throws SQLException {
+    Ties ties = search(connection, Map.of());
+    return ties.findings(tyingFields(ties));
   }
 
+  /** A catalogue that is kept from this account stops no delivery. */
   private Ties search(Connection connection, Map<Name, String> unforeseen) throws SQLException {
     try {
       Ties found =

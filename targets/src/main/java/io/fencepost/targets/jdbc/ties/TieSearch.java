@@ -115,7 +115,10 @@ final class TieSearch {
     }
     List<Key> between = new ArrayList<>();
     for (Key key : keys) {
-      if (ties(key) && !declarations.lift(key)) {
+      if (declarations.lift(key)) {
+        continue;
+      }
+      if (ties(key)) {
         between.add(key);
       } else {
         doubtCascades(key);

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc.ties;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.CharMatcher;
 import io.fencepost.protocol.Finding;
 import io.fencepost.targets.Findings;
@@ -49,8 +51,16 @@ public record Ties(
           false,
           Map.of());
 
-  private static final String IN_ORDER =
-      "So this database gets all updates in the order of their commits, one batch at a time, and after an outage new ones that may be tied to the backlog wait for it.";
+  private static final String ALL_IN_ORDER =
+      "So this database gets all updates in the order of their commits, through one connection, which takes some thousands a second. They all wait behind a locked row, and after an outage behind the backlog.";
+  private static final String SOME_IN_ORDER =
+      "Updates that %s go in the order of their commits, through one connection, and wait behind a locked one or a backlog. The others go side by side.";
+  private static final String LIFT_CODE =
+      "If you know that no two entities' updates meet in one row, add \"independent_entities\": true to its options. If only some do, name them with \"tied_events\" and \"tying_fields\".";
+  private static final String NAME_EXCEPTIONS =
+      "If only some events or fields of a part can meet those keys, name them with \"tied_events\" and \"tying_fields\" in its options.";
+  private static final String LIFT_KEYS =
+      "If a key's values never pass from one entity to another, say so: \"independent_keys\": [%s].";
 
   public boolean needOrder() {
     return !between.isEmpty() || !doubts.isEmpty() || isDeclaredTied;
@@ -85,19 +95,36 @@ public record Ties(
     }
   }
 
-  public List<Finding> findings() {
+  /**
+   * @param tied empty if any update may be
+   */
+  List<Finding> findings(Optional<TyingFields> tied) {
     List<Finding> findings = new ArrayList<>();
+    String price = tied.map(it -> SOME_IN_ORDER.formatted(it.described())).orElse(ALL_IN_ORDER);
+    List<String> lines = new ArrayList<>();
     if (!between.isEmpty()) {
-      findings.add(
-          Findings.warning(
-              Findings.CONSTRAINTS,
-              "Entities are tied together by %s. %s".formatted(listed(between), IN_ORDER)));
+      lines.add("Entities are tied together by %s.".formatted(listed(between)));
     } else if (!doubts.isEmpty()) {
-      findings.add(
-          Findings.warning(
-              Findings.CONSTRAINTS,
-              "One entity's update may depend on another's, since %s. %s If you know that no two entities' updates meet in one row, add \"independent_entities\": true to its options."
-                  .formatted(why(), IN_ORDER)));
+      lines.add("One entity's update may depend on another's, since %s.".formatted(why()));
+    }
+    lines.add(price);
+    if (!doubts.isEmpty()
+        || tied.isPresent()
+            && tying.orElseThrow().byAllEvents()
+            && !tied.get().tiedEvents().isEmpty()) {
+      lines.add(LIFT_CODE);
+    } else if (tied.isEmpty()) {
+      lines.add(NAME_EXCEPTIONS);
+    }
+    if (!between.isEmpty()) {
+      lines.add(
+          LIFT_KEYS.formatted(
+              between.stream()
+                  .map(key -> '"' + Declarations.nameOf(key) + '"')
+                  .collect(joining(", "))));
+    }
+    if (needOrder()) {
+      findings.add(Findings.warning(Findings.CONSTRAINTS, String.join(" ", lines)));
     }
     if (!outside.isEmpty()) {
       findings.add(

@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc.ties;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +18,7 @@ import io.fencepost.targets.jdbc.values.Fields;
 import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -69,6 +71,20 @@ public record TyingFields(
             found.byAllEvents() ? options.getEventsMap().keySet() : options.getTiedEventsList());
     return Optional.of(
         new TyingFields(List.copyOf(fields), anyRowTies, tiedEvents, !options.hasStatements()));
+  }
+
+  /** It follows "Updates that". */
+  String described() {
+    List<String> ways = new ArrayList<>();
+    if (!fields.isEmpty()) {
+      ways.add(
+          "change " + fields.stream().map(JsonPointer::toString).sorted().collect(joining(" or ")));
+    }
+    if (!tiedEvents.isEmpty()) {
+      ways.add("have the event " + tiedEvents.stream().sorted().collect(joining(" or ")));
+    }
+    ways.add(anyRowTies ? "add or delete a row" : "delete a part");
+    return String.join(", or ", ways);
   }
 
   public boolean tiesWhateverTheRow(Write write) {

@@ -116,6 +116,24 @@ class TiesTest extends OnEachServer {
   }
 
   @Test
+  void itSaysWhatIsTiedAndWhichLineLiftsThat() {
+    server.execute(
+        "CREATE TABLE stays (id int PRIMARY KEY, bed varchar(9), CONSTRAINT one_a_bed UNIQUE (bed))",
+        "CREATE TABLE notes (who varchar(9))");
+    String withEvent =
+        ", events: {note: 'INSERT INTO notes VALUES (:entity)'}" + MAPPED.replaceFirst("\\{", ", ");
+
+    assertThat(found("{connections: 8" + withEvent))
+        .contains(
+            "Updates that change /bed, or have the event note, or delete a part go in the order")
+        .contains("\"independent_entities\": true", "\"independent_keys\": [\"stays.one_a_bed\"]");
+    assertThat(found("{independent_entities: true" + withEvent))
+        .contains("Updates that change /bed, or delete a part go")
+        .doesNotContain("independent_entities");
+    assertThat(found("{independent_keys: ['stays.one_a_bed']" + withEvent)).isEmpty();
+  }
+
+  @Test
   void aViewIsFollowed() {
     server.execute(
         "CREATE TABLE kept (id int PRIMARY KEY, bed varchar(9), CONSTRAINT one_a_bed UNIQUE (bed))",
