@@ -1,6 +1,5 @@
 package io.fencepost.harness.sim;
 
-import java.util.function.ToIntFunction;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /** A department database: conditional writes, and everything that can go wrong around them. */
 final class DatabaseModel {
@@ -44,7 +44,7 @@ final class DatabaseModel {
   final Rejections rejections = new Rejections();
   final LockedRows lockedRows;
 
- ToIntFunction<Write> laneOf = write -> 0;
+  ToIntFunction<Write> laneOf = write -> 0;
 
   private final World world;
   private final Database listing;

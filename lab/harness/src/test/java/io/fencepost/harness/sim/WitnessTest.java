@@ -1,10 +1,10 @@
 package io.fencepost.harness.sim;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.common.collect.Maps;
 import io.fencepost.core.base.Settings;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.Patch;

@@ -1,0 +1,30 @@
+# Lanes
+
+## The problem
+
+A database with one key between entities got [all its updates in order](commit-order.md), through one connection. A ward with a unique bed, a foreign key, an audit trigger and events took 1,000 to 3,000 rows a second within the lag's target, and the busiest needs 25,000.
+One connection cannot get there: plain JDBC, with no fence and no check, reached 14,000 on that schema. But only 2 or 3 updates in 100 move a patient. The rest may change places with anything.
+
+## What was chosen
+
+`Lanes` cuts a batch by the hash of its entities' keys, and gives each piece to a `Delivery` of its own. A lane locks its rows as any transaction does, and so sees which updates would change a tying field.
+It leaves those, with their entities' later updates, and commits the rest. One more delivery then takes all that is left, in the order of commits.
+
+A lane gives only three verdicts: applied, stale and rejected. Whatever else it meets, such as a lock, a changed row or a key's refusal, is left for the ordered pass, which judges as before. So [nothing overtakes a valid update](no-overtaking.md), by the same code.
+If a lane fails or runs out of time, there is no ordered pass, since what it has not looked at may be tied.
+
+Values of different rows are never compared, so collations and expressions do not matter. A lane only asks whether a field stays as it is. For a mapped table it compares the hashes of the row's digest. For a department's own statements it compares those of the part that was last written, which the fence keeps.
+
+**Witnesses.** Lanes commit apart, so a fail-over may lose one and keep a later one. Each answer names its lane, and the courier keeps [witnesses](witness.md) for each.
+With lanes by the shortest queue, every shard would have needed one for every lane. Stretches of the hash give a shard two or three.
+
+**A locked row** used to be found anew in every batch, by halving, and every ten seconds a batch waited a whole second for it. Now it is remembered for a minute. It stays out of the lanes, gets a transaction of its own, and is not waited for.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| Read the tying columns first, as the prototype did, and send the tied updates ahead | It reads every row once more, and takes a further transaction's round trips |
+| The tied updates beside the lanes | It needs that first reading too. In the prototype, MariaDB then retried 0.3 to 0.7 times for each commit, since a foreign key's check locks its parent row |
+| Slices of the order side by side, which commit in turn | In the prototype half the slices of 500 ran twice, and none beat one connection |
+| Hash each row's old and new keys, as MySQL's replicas do | Tied updates could then run side by side too. It needs the server's collations and expressions |

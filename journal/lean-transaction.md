@@ -1,0 +1,46 @@
+# The lean transaction
+
+## The problem
+
+[`Succession`](batches-in-succession.md) gave each update of an ordered batch four statements of Fencepost's: it read the row again, advanced the token, wrote the part and read it back.
+On MariaDB an event added its list of warnings and two changes of `sql_mode`. A ward with a unique bed, an audit trigger and an event in each update took 5 statements a row on PostgreSQL, and 9 on MariaDB.
+PostgreSQL's own statistics showed the two single reads as its dearest statement, ahead of the write with its trigger.
+
+## What was chosen
+
+Those reads are there for two rare things: another update's code has changed the row, or the server has not kept a value. A lean transaction only has to *notice* that one of them may have happened.
+It then rolls back, and the careful path judges, as before. So it gives no verdict but "applied" that the careful path would not give, and a transaction of one update is never lean.
+
+| what is left out | what notices instead |
+| --- | --- |
+| The read before a write, on PostgreSQL | The server counts the rows that the transaction has written to the table. If that is Fencepost's own count, no code has touched any row |
+| The same, on MariaDB | The locking read also gives a hash of the mapped columns, and the row's first `UPDATE` demands it |
+| The read after a write | One read of all rows at the end. An entity's next update first reads its own row, so no write goes unchecked |
+| `SHOW WARNINGS` | The statement's last answer counts its warnings. Any at all is a surprise |
+| The changes of `sql_mode` around an `UPDATE` of Fencepost's | Nothing has to. If the department's mode is strict and alters no value, the two differ only for inserts and for tables without transactions |
+
+Deletions, repairs, refused updates and those with only events keep their reads. After three surprises in a row, a database tries again only every ten seconds.
+That is the fate of a view, of a trigger that writes its own table, and of an `INSERT IGNORE` that skips rows.
+
+Where the code is [declared independent](lanes.md) and the updates may change places, a round's tokens share one statement. On PostgreSQL its parts do too, and the events follow.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| Demand the row's `ctid` on PostgreSQL, as the prototype did | It needs a second form of each statement, and does not work for partitions. The count costs nothing for each row, and covers the ready-made table too |
+| Compare each column in the `WHERE` on MariaDB | It keeps all old values in memory, and collations would call unequal values equal |
+| Write the fence only at the end | A trigger would not see its own token |
+| Write first, and judge only a short count | In the prototype it was between 17% slower and 15% faster, and it needs the previous part in the queue |
+| One loop on the server | In the prototype it was between 9% slower and 27% faster, although it skipped checks |
+
+## What had to be kept apart
+
+- An event may ask for the number that its own part's trigger has just drawn, with `currval` or `lastval`. After a shared statement that is another patient's. If any code has one of those words, each part stays next to its events.
+- A procedure on MariaDB may commit, although the manual forbids it. Tokens that were written ahead would then be committed without their updates. So `CALL` keeps a token's statement for each update there.
+- MariaDB prints a `FLOAT` with six digits, so a hash of its plain text would miss a change of the seventh. `LeanTest` has that case.
+
+## What is left
+
+On MariaDB, an event that exactly undoes what a trigger has done to its own update's value hides that from the late read. The row then holds the part, and the update is applied, where alone it would be rejected.
+A guarded `read` of a department's own statements still runs before and after each write, since nothing else says what it would give.
