@@ -43,6 +43,16 @@ public final class Findings {
     return of(Level.PROBLEM, subject, detail);
   }
 
+  /**
+   * @param remedy what makes commits wait for it, to follow "To prevent that, "
+   */
+  public static Finding asynchronousStandby(String which, String remedy) {
+    return warning(
+        "standby",
+        "Commits do not wait for every standby (%s), so a fail-over can lose updates that the server has confirmed. To prevent that, %s."
+            .formatted(which, remedy));
+  }
+
   private static Finding of(Level level, String subject, String detail) {
     return Finding.newBuilder().setLevel(level).setSubject(subject).setDetail(detail).build();
   }

@@ -48,6 +48,14 @@ final class MariaDbInspector implements Inspector {
       FROM information_schema.routines r WHERE routine_type = 'PROCEDURE'
         AND routine_schema = IF(? = '', DATABASE(), ?) AND routine_name = ?""";
 
+  /** Semi-synchronous replication goes OFF by itself once a replica has been too slow. */
+  private static final String UNAWAITED_REPLICAS =
+      """
+      SELECT CAST(SUM(IF(variable_name = 'SLAVES_CONNECTED', variable_value, 0))
+        - SUM(IF(variable_name = 'RPL_SEMI_SYNC_MASTER_CLIENTS', variable_value, 0))
+        * SUM(variable_name = 'RPL_SEMI_SYNC_MASTER_STATUS' AND variable_value = 'ON') AS SIGNED)
+      FROM information_schema.global_status""";
+
   private final MariaDbEngines engines;
 
   MariaDbInspector(MariaDbEngines engines) {
@@ -116,6 +124,13 @@ final class MariaDbInspector implements Inspector {
       findings.add(
           Findings.problem(
               "connection", "Large batches would fail. Set max_allowed_packet to 4M or more."));
+    }
+    long unawaited = Long.parseLong(Sql.text(connection, UNAWAITED_REPLICAS));
+    if (unawaited > 0) {
+      findings.add(
+          Findings.asynchronousStandby(
+              unawaited + " of the connected replicas",
+              "turn semi-synchronous replication on at both ends, with an rpl_semi_sync_master_timeout that outlasts any outage"));
     }
     return findings;
   }

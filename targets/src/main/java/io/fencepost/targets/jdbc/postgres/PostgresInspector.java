@@ -79,6 +79,7 @@ final class PostgresInspector implements Inspector {
           Findings.warning(
               "mapping", "The database's encoding is not UTF8, so some text may be rejected."));
     }
+    findings.addAll(PostgresStandbys.check(connection));
     return findings;
   }
 
