@@ -1,0 +1,5 @@
+/**
+ * What the hosts of a node's logs share about splits and wanted replicas. It has no thread of its
+ * own.
+ */
+package io.fencepost.node.log;
