@@ -96,7 +96,10 @@ public final class InitCommand implements Callable<Integer> {
       description = "Vouches that these hold nothing. If they do, their parts pass for absent.")
   private List<String> empty = new ArrayList<>();
 
-  @Option(names = "--shards", paramLabel = "N", description = "Default: about eight for each node.")
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Default: two to eight for each node.")
   private @Nullable Integer shards;
 
   // With five, two nodes may be lost at once, and a power cut from which one never returns needs no

@@ -29,7 +29,7 @@ class ManyShardsTest {
       led.forEach(shard -> heirs.add(shard.getReplicas(1)));
       int share = led.size() / heirs.elementSet().size();
 
-      assertThat(led).hasSizeBetween(8, 16);
+      assertThat(led).hasSize(Math.min(nodes - 1, Charters.PEERS));
       assertThat(cluster.heldBy(node)).hasSize(3 * led.size());
       assertThat(peersOf(cluster, node))
           .hasSizeLessThanOrEqualTo(Charters.PEERS)
@@ -53,7 +53,7 @@ class ManyShardsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,8", "2,16", "3,24", "128,1024", "200,1000", "2000,1024"})
+  @CsvSource({"1,2", "2,4", "3,6", "6,30", "128,1024", "200,1000", "2000,1024"})
   void theDefaultStaysWithinTheLimit(int nodes, int shards) {
     assertThat(Charters.shardsToSpreadOver(nodes)).isEqualTo(shards);
   }
