@@ -81,6 +81,12 @@ final class SeededShards {
   /** As when the lenders cannot write their marks, because the database is down for them. */
   boolean loansAreHeld;
 
+  /** A call between couriers takes up to this long, each way. */
+  int callMillis = 3;
+
+  /** Of a hundred wishes for a loan, how many come to the replica that does not lead. */
+  int strayPercent = 10;
+
   /** A replica whose offers all fail. */
   @Nullable Shard barred;
 
@@ -93,6 +99,7 @@ final class SeededShards {
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
   private final List<Group> groups = new ArrayList<>();
   private final List<Couriers> nodes = new ArrayList<>();
+  private final List<MemoryTables> disks = new ArrayList<>();
   private final List<Database> databases = new ArrayList<>();
   private long wallMillisOfClaims;
   private long nowNanos;
@@ -114,7 +121,21 @@ final class SeededShards {
 
   /** After up to that many milliseconds. */
   void within(int millis, Runnable action) {
-    events.add(new Event(nowNanos + random.nextLong(millis * MILLISECOND), scheduled++, action));
+    between(0, millis, action);
+  }
+
+  void between(int leastMillis, int moreMillis, Runnable action) {
+    long nanos = leastMillis * MILLISECOND + random.nextLong(moreMillis * MILLISECOND);
+    events.add(new Event(nowNanos + nanos, scheduled++, action));
+  }
+
+  long nowMillis() {
+    return nowNanos / MILLISECOND;
+  }
+
+  /** Of all replicas together. */
+  int rows(Storage.Table table) {
+    return disks.stream().mapToInt(it -> it.rows(table).size()).sum();
   }
 
   void pass(int millis) {
@@ -271,7 +292,9 @@ final class SeededShards {
       for (Group group : groups) {
         if (group.leader().range().getFrom() == call.getLender()) {
           Shard callee =
-              random.nextInt(10) == 0 && call.hasBorrow() ? group.follower() : group.leader();
+              random.nextInt(100) < strayPercent && call.hasBorrow()
+                  ? group.follower()
+                  : group.leader();
           carry(call, () -> callee.merge(call, reply -> carry(call, () -> once.accept(reply))));
         }
       }
@@ -281,7 +304,7 @@ final class SeededShards {
       if (!cutOff.contains(call.getLender())
           && !cutOff.contains(call.getMerger())
           && random.nextInt(100) >= lossPercent) {
-        within(3, arrival);
+        within(callMillis, arrival);
       }
     }
   }
@@ -321,6 +344,7 @@ final class SeededShards {
       Shard replica =
           new Shard(range, List.copyOf(databases), Settings.DEFAULTS, ports.beside(new Couriers()));
       replicas.add(replica);
+      disks.add(tables);
       return replica;
     }
 

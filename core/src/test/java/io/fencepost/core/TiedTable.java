@@ -23,6 +23,11 @@ final class TiedTable implements Databases {
   static final String BED = "bed ";
   static final String WITH = "with ";
 
+  /**
+   * @param idleMillis since the last such offer was answered
+   */
+  record Offered(int writes, long idleMillis) {}
+
   /** Where each patient has been, in the order applied. */
   final Map<String, List<String>> places = new HashMap<>();
 
@@ -33,6 +38,15 @@ final class TiedTable implements Databases {
 
   /** If so, a batch takes up to a second for this many writes, and does not reach the others. */
   int mostPerBatch = Integer.MAX_VALUE;
+
+  /** Of a hundred batches, how many take up to three seconds. */
+  int slowPercent = 2;
+
+  /** Every batch takes this much longer. */
+  int leastMillis;
+
+  /** The offers in the order of commits. */
+  final List<Offered> batches = new ArrayList<>();
 
   boolean tied = true;
   boolean down;
@@ -49,6 +63,7 @@ final class TiedTable implements Databases {
   private final SeededShards world;
   private final Map<String, Long> tokens = new HashMap<>();
   private final Map<String, Integer> counts = new HashMap<>();
+  private long answeredMillis;
 
   TiedTable(SeededShards world) {
     this.world = world;
@@ -64,8 +79,13 @@ final class TiedTable implements Databases {
       Database database, List<Write> writes, Consumer<List<Answer>> done, Consumer<String> failed) {
     offers++;
     writes.stream().filter(Write::getMayBeRepeat).forEach(it -> repeated.add(it.getEntity()));
-    world.within(
-        world.random.nextInt(50) == 0 ? 3_000 : writes.size() > mostPerBatch ? 1_000 : 10,
+    boolean inOrder = writes.get(0).getCommittedUs() != 0;
+    if (inOrder) {
+      batches.add(new Offered(writes.size(), world.nowMillis() - answeredMillis));
+    }
+    world.between(
+        leastMillis,
+        world.random.nextInt(100) < slowPercent ? 3_000 : writes.size() > mostPerBatch ? 1_000 : 10,
         () -> {
           if (losesAnswers) {
             answers(writes.subList(0, 1 + world.random.nextInt(writes.size())));
@@ -74,6 +94,7 @@ final class TiedTable implements Databases {
             failed.accept("It is down");
           } else {
             List<Answer> answers = answers(writes);
+            answeredMillis = inOrder ? world.nowMillis() : answeredMillis;
             world.within(3, () -> done.accept(answers));
           }
         });

@@ -1,110 +1,165 @@
 package io.fencepost.core.courier;
 
-import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Workers;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Backlog;
 import io.fencepost.core.state.QueueEntry;
-import java.util.Comparator;
+import io.fencepost.core.state.QueueStep;
+import io.fencepost.core.state.TimeIndex;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
- * Names a backlog's oldest updates, in the order of their commits. The backlog is kept by entity,
- * so they are found by reading it through, and again when they are used up. That spares every other
- * database the cost of a second index.
+ * Names a backlog's oldest updates, in the order of their commits. It is a window on the {@link
+ * TimeIndex}, which it reads ahead off the shard's thread.
  *
  * <p>It may name updates that are gone, and leaves out those of parked chains.
  */
 final class Agenda {
-  /** A backlog is read through about so many times, unless that would take too much memory. */
-  private static final int SCANS = 32;
+  private static final int PIECE_ENTRIES = Batch.MAX_ENTRIES;
 
-  private static final int LEAST_ROOM = 20_000;
-  private static final int MOST_ROOM = 400_000;
+  /** The next entries of the index, up to the end of a millisecond. */
+  private static final class Piece {
+    final List<QueueStep> found = new ArrayList<>();
+    long nextMillis;
+    boolean reachedEnd;
+    private int seen;
 
-  /** A queue's own time never goes back. The commit clock tells apart what shares a millisecond. */
-  static final Comparator<Step> OLDEST_FIRST =
-      Comparator.comparingLong(Step::timeMillis)
-          .thenComparingLong(Step::wallMicros)
-          .thenComparingLong(Step::token);
+    Piece(long fromMillis) {
+      nextMillis = fromMillis;
+    }
 
-  /** An update without its value. */
-  record Step(String entity, long token, long timeMillis, long wallMicros, int bytes) {
-    static Step of(QueueEntry entry) {
-      return new Step(
-          entry.entity(), entry.token(), entry.timeMillis(), entry.wallMicros(), entry.bytes());
+    /** Runs on a worker, which has this object to itself until it is done. */
+    Piece read(Backlog backlog, boolean anyForeign, boolean anyParked) {
+      reachedEnd = backlog.byTime().readFrom(nextMillis, this::take);
+      found.removeIf(
+          it ->
+              anyForeign && backlog.isForeign(it.entity())
+                  || anyParked && backlog.isParked(it.entity()));
+      found.sort(QueueStep.OLDEST_FIRST);
+      return this;
+    }
+
+    private boolean take(QueueStep step) {
+      boolean isOver = seen++ >= PIECE_ENTRIES && step.timeMillis() > nextMillis;
+      nextMillis = step.timeMillis();
+      return !isOver && found.add(step);
     }
   }
 
   private final ApplyQueue queue;
   private final Workers fetchers;
-  private Set<Step> steps = new LinkedHashSet<>();
-  private boolean scanning;
+  private final BooleanSupplier indexIsReady;
+  private final Set<QueueStep> steps = new LinkedHashSet<>();
+  private final List<QueueEntry> shelvedWhileReading = new ArrayList<>();
+
+  /** How many steps it is to have in hand. */
+  private int room = 2 * PIECE_ENTRIES;
+
+  /** Unless it is whole, where the rest of the backlog begins. */
+  private long restFromMillis;
+
+  private boolean reading;
+  private boolean doubted;
+
+  /** Whether it has named an update since it began from the oldest. */
+  private boolean hasServed;
 
   /** Whether it has all that the backlog has. */
   private boolean whole;
 
-  Agenda(ApplyQueue queue, Workers fetchers) {
+  Agenda(ApplyQueue queue, Workers fetchers, BooleanSupplier indexIsReady) {
     this.queue = queue;
     this.fetchers = fetchers;
+    this.indexIsReady = indexIsReady;
+    beginFromOldest();
   }
 
   boolean isWhole() {
     return whole;
   }
 
-  boolean isEmpty() {
-    return steps.isEmpty();
+  /** Whether the backlog has nothing to deliver, for all that is known. */
+  boolean isDone() {
+    return whole && !doubted && steps.isEmpty();
   }
 
-  Iterator<Step> oldestFirst() {
+  Iterator<QueueStep> oldestFirst() {
+    hasServed |= !steps.isEmpty();
     return steps.iterator();
   }
 
   void remove(QueueEntry entry) {
     if (!steps.isEmpty()) {
-      steps.remove(Step.of(entry));
+      steps.remove(QueueStep.of(entry));
     }
   }
 
   /** It is younger than all the rest of the backlog. */
   void shelved(QueueEntry entry) {
-    whole &= steps.size() < room();
-    if (whole) {
-      steps.add(Step.of(entry));
+    if (reading) {
+      shelvedWhileReading.add(entry);
+    } else if (whole && steps.size() < room) {
+      steps.add(QueueStep.of(entry));
+    } else if (whole) {
+      whole = false;
+      restFromMillis = entry.timeMillis();
     }
   }
 
   /** Updates that were passed over may be wanted again. */
   void doubt() {
-    whole = false;
+    doubted = true;
+  }
+
+  /** Reads on, until it has so many steps and a piece more. */
+  void keepAhead(int wanted) {
+    room = wanted + PIECE_ENTRIES;
+    readIfDue();
   }
 
   /** Returns whether it can tell which updates come next. If not, it is finding out. */
   boolean prepare() {
-    if (!scanning && !whole && steps.isEmpty()) {
-      whole = true;
-      if (queue.backlogCount() > 0) {
-        scanning = true;
-        new BacklogScan(queue.backlog(), room(), OLDEST_FIRST).run(fetchers, this::scanned);
-      }
+    // One doubt after another must not keep it from ever naming an update.
+    if (doubted && !reading && (hasServed || whole)) {
+      beginFromOldest();
     }
-    return !scanning;
+    readIfDue();
+    return whole || !steps.isEmpty();
   }
 
-  private int room() {
-    return (int) Longs.constrainToRange(queue.backlogCount() / SCANS, LEAST_ROOM, MOST_ROOM);
+  private void beginFromOldest() {
+    steps.clear();
+    doubted = false;
+    hasServed = false;
+    whole = queue.backlogCount() == 0;
+    restFromMillis = queue.oldestMillis().orElse(0);
   }
 
-  private void scanned(BacklogScan scan) {
-    scanning = false;
-    whole &= !scan.hasLeftOut;
-    if (whole) {
-      // It may have come upon some of what was shelved meanwhile.
-      steps.forEach(scan.found::remove);
-      scan.found.addAll(steps);
+  private void readIfDue() {
+    if (!reading && !whole && steps.size() < room && indexIsReady.getAsBoolean()) {
+      reading = true;
+      Piece piece = new Piece(restFromMillis);
+      Backlog backlog = queue.backlog();
+      boolean anyForeign = queue.isShedding();
+      boolean anyParked = queue.parked() > 0;
+      fetchers.run(() -> piece.read(backlog, anyForeign, anyParked), this::take);
     }
-    steps = scan.found;
+  }
+
+  private void take(Piece piece) {
+    reading = false;
+    steps.addAll(piece.found);
+    restFromMillis = piece.nextMillis;
+    whole = piece.reachedEnd;
+    shelvedWhileReading.forEach(this::shelved);
+    shelvedWhileReading.clear();
+    if (!doubted || !hasServed) {
+      readIfDue();
+    }
   }
 }

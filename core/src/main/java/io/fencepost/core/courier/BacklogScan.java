@@ -1,9 +1,9 @@
 package io.fencepost.core.courier;
 
-import io.fencepost.core.courier.Agenda.Step;
 import io.fencepost.core.port.Workers;
 import io.fencepost.core.state.Backlog;
 import io.fencepost.core.state.QueueEntry;
+import io.fencepost.core.state.QueueStep;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -20,11 +20,10 @@ final class BacklogScan {
   private static final int STRETCH_ENTRIES = 20_000;
   private static final int STRETCH_BYTES = 16 << 20;
 
-  final Set<Step> found = new LinkedHashSet<>();
-  boolean hasLeftOut;
+  final Set<QueueStep> found = new LinkedHashSet<>();
 
-  private final PriorityQueue<Step> lastFirst;
-  private final Comparator<Step> order;
+  private final PriorityQueue<QueueStep> lastFirst;
+  private final Comparator<QueueStep> order;
   private final Backlog backlog;
   private final int room;
   private boolean isOver;
@@ -33,7 +32,7 @@ final class BacklogScan {
   private int entries;
   private long bytes;
 
-  BacklogScan(Backlog backlog, int room, Comparator<Step> order) {
+  BacklogScan(Backlog backlog, int room, Comparator<QueueStep> order) {
     this.order = order;
     lastFirst = new PriorityQueue<>(order.reversed());
     this.backlog = backlog;
@@ -56,7 +55,7 @@ final class BacklogScan {
       isOver = backlog.readAfter(entity, token, entry -> take(entry, anyParked) && hasTime());
     }
     if (isOver) {
-      List<Step> sorted = new ArrayList<>(lastFirst);
+      List<QueueStep> sorted = new ArrayList<>(lastFirst);
       sorted.sort(order);
       found.addAll(sorted);
     }
@@ -74,9 +73,8 @@ final class BacklogScan {
       token = Long.MAX_VALUE - 1;
       return false;
     }
-    Step step = Step.of(entry);
+    QueueStep step = QueueStep.of(entry);
     if (lastFirst.size() == room) {
-      hasLeftOut = true;
       if (order.compare(step, lastFirst.element()) > 0) {
         return true;
       }

@@ -31,7 +31,14 @@ final class Chain {
   /** Whether the backlog has been searched for it. Until then it may well have nothing there. */
   boolean lookedUp;
 
+  /** Whether it is in a batch of its own courier's. */
   boolean inFlight;
+
+  /** The loan that has some of its updates, if one has. */
+  @Nullable Loan loan;
+
+  /** The token of the last of those, or else 0. */
+  long lentThrough;
 
   /** In which list of {@link Turns} it stands. */
   Turns.@Nullable Wait waitsFor;
@@ -53,8 +60,8 @@ final class Chain {
   /** If so, whether that is only because the database ran out of time over other updates. */
   boolean unreached;
 
-  /** Whether the database has said that its oldest update may not go out of turn. */
-  boolean awaitsTurn;
+  /** Nothing of it goes out of turn until the update with this token has been confirmed. */
+  long turnToken;
 
   /** The token of its last live update, wherever that is kept by now. */
   long liveThrough;
@@ -90,8 +97,16 @@ final class Chain {
     return parked || setback != null;
   }
 
+  boolean awaitsTurn() {
+    return turnToken > confirmed;
+  }
+
   boolean isBusy() {
-    return waitsFor != null || awaitsRead || inFlight;
+    return waitsFor != null || awaitsRead || isOut();
+  }
+
+  boolean isOut() {
+    return inFlight || loan != null;
   }
 
   /** Whether its oldest unconfirmed entry is in hand. */

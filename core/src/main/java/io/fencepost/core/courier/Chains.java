@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Chains {
   private static final int MAX_CHAINS = 20_000;
+  private static final int MAX_TURN_TOKENS = 50_000;
   private static final int FETCH_GROWTH = 8;
 
   /** Live chains have this much room of their own. The database may be hanging, so no more. */
@@ -40,6 +41,13 @@ final class Chains {
 
   /** Entities that were shelved unseen, because batches or a probe took long, and their tokens. */
   private final Map<String, Long> missed = new LinkedHashMap<>();
+
+  /**
+   * The {@link Chain#turnToken}s, which outlast their chains. Otherwise a busy entity's backlog
+   * would be read and offered in vain every few seconds. The one that was last needed longest ago
+   * goes.
+   */
+  private final Map<String, Long> turnTokens = new LinkedHashMap<>(16, 0.75f, true);
 
   /** A stretch of delivery ends when the database is down or paused. */
   private long stretch = 1;
@@ -132,6 +140,7 @@ final class Chains {
 
   void resumeListing() {
     agenda = null;
+    turnTokens.clear();
     List.copyOf(byEntity.values()).forEach(this::file);
   }
 
@@ -142,7 +151,7 @@ final class Chains {
     }
   }
 
-  /** It is in flight until the loan ends. */
+  /** It is out until the loan has settled that. */
   void lend(Chain chain, QueueEntry entry, Loan loan) {
     turns.remove(chain);
     loan.add(chain, entry);
@@ -154,9 +163,14 @@ final class Chains {
     chain.awaitsRead = true;
   }
 
-  /** It is not listed again until its oldest update has been confirmed. */
-  void leaveToOrder(Chain chain) {
-    chain.awaitsTurn = true;
+  /** It is not listed again until that update has been confirmed. */
+  void leaveToOrder(Chain chain, long token) {
+    chain.turnToken = Math.max(chain.turnToken, token);
+    chain.fetchEntries = Chain.FIRST_FETCH_ENTRIES;
+    turnTokens.put(chain.entity, chain.turnToken);
+    if (turnTokens.size() > MAX_TURN_TOKENS) {
+      turnTokens.remove(turnTokens.keySet().iterator().next());
+    }
     dropAllFetched(chain);
   }
 
@@ -179,7 +193,7 @@ final class Chains {
       Map.Entry<String, Long> last = entities.next();
       entities.remove();
       if (!queue.isParked(last.getKey())) {
-        Chain chain = byEntity.computeIfAbsent(last.getKey(), key -> new Chain(key, true));
+        Chain chain = byEntity.computeIfAbsent(last.getKey(), key -> newChain(key, true));
         noteLive(chain, last.getValue());
         file(chain);
       }
@@ -215,10 +229,10 @@ final class Chains {
   void file(Chain chain) {
     releases += chain.countedAsHeld && !chain.isHeld() ? 1 : 0;
     countAsHeld(chain, chain.isHeld());
-    if (chain.inFlight || chain.awaitsRead) {
+    if (chain.isOut() || chain.awaitsRead) {
       return;
     }
-    boolean isListed = agenda == null || listsLive && isLive(chain) && !chain.awaitsTurn;
+    boolean isListed = agenda == null || listsLive && isLive(chain) && !chain.awaitsTurn();
     if (isListed && !chain.isHeld() && (chain.canSend() || chain.behind)) {
       turns.list(chain, waitOf(chain));
       return;
@@ -234,7 +248,10 @@ final class Chains {
 
   void confirm(Chain chain, QueueEntry entry) {
     chain.confirmed = entry.token();
-    chain.awaitsTurn = false;
+    if (chain.turnToken > 0 && !chain.awaitsTurn()) {
+      chain.turnToken = 0;
+      turnTokens.remove(chain.entity);
+    }
     chain.unanswered = false;
     dropFetchedThrough(chain, entry.token());
     if (!chain.fresh.isEmpty() && chain.fresh.getFirst().token() == entry.token()) {
@@ -310,7 +327,7 @@ final class Chains {
   Chain parkedChain(String entity) {
     Chain chain = byEntity.get(entity);
     if (chain == null) {
-      chain = new Chain(entity, true);
+      chain = newChain(entity, true);
       chain.parked = true;
       byEntity.put(entity, chain);
     }
@@ -349,7 +366,7 @@ final class Chains {
     if (byEntity.containsKey(entity)) {
       return null;
     }
-    Chain chain = new Chain(entity, true);
+    Chain chain = newChain(entity, true);
     byEntity.put(entity, chain);
     return chain;
   }
@@ -381,9 +398,15 @@ final class Chains {
     finishedDuringFetch.clear();
   }
 
+  private Chain newChain(String entity, boolean behind) {
+    Chain chain = new Chain(entity, behind);
+    chain.turnToken = turnTokens.isEmpty() ? 0 : turnTokens.getOrDefault(entity, 0L);
+    return chain;
+  }
+
   private void takeUp(QueueEntry entry) {
     Chain chain =
-        byEntity.computeIfAbsent(entry.entity(), key -> new Chain(key, queue.backlogCount() > 0));
+        byEntity.computeIfAbsent(entry.entity(), key -> newChain(key, queue.backlogCount() > 0));
     if (chain.unreplayed == 0) {
       chain.parked = queue.isParked(chain.entity);
     }

@@ -3,27 +3,25 @@ package io.fencepost.core.courier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.LinkedHashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.PeekingIterator;
-import io.fencepost.core.courier.Agenda.Step;
 import io.fencepost.core.port.Workers;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Backlog;
 import io.fencepost.core.state.MemoryQueue;
 import io.fencepost.core.state.QueueEntry;
+import io.fencepost.core.state.QueueStep;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.LoanOutcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +37,7 @@ final class CommitOrder implements Lender.Source {
   private static final int LOANS_A_SECOND = 10;
 
   /** Once its oldest update has waited this long, live ones may go out of turn. */
-  private static final long BEHIND_MILLIS = 1_000;
+  private static final long BEHIND_MILLIS = 500;
 
   /** A merger asks again well within this time. */
   private static final long KEPT_READ_MILLIS = 200;
@@ -73,6 +71,7 @@ final class CommitOrder implements Lender.Source {
   private final Workers fetchers;
   private final Holders holders;
   private final Owner owner;
+  private final IndexKeeper indexKeeper;
   private boolean needed;
 
   /** Null until the chains have been taken over. */
@@ -81,9 +80,7 @@ final class CommitOrder implements Lender.Source {
   private long releasesSeen;
   private long reachedMicros;
 
-  /**
-   * By the queue's time, when the oldest update was committed that the last loan had or left out.
-   */
+  /** By the queue's time, when the oldest update was committed that waited at the last look. */
   private long oldestMillis = Long.MAX_VALUE;
 
   private long wantsToReadUntilMillis;
@@ -103,6 +100,8 @@ final class CommitOrder implements Lender.Source {
     this.times = times;
     this.fetchers = fetchers;
     this.owner = owner;
+    needed = queue.backlog().byTime().isKept();
+    indexKeeper = new IndexKeeper(queue, times.log(), this::isNeeded);
   }
 
   /** The courier sends no usual batches meanwhile. */
@@ -117,7 +116,11 @@ final class CommitOrder implements Lender.Source {
   boolean isBehind() {
     MemoryQueue line = queue.line();
     QueueEntry first = line.count() == 0 ? null : line.get(line.start());
-    long oldest = first == null ? oldestMillis : Math.min(oldestMillis, first.timeMillis());
+    boolean allIsDue = queue.parked() == 0 && !queue.isShedding();
+    long oldest =
+        Math.min(
+            allIsDue ? queue.oldestMillis().orElse(Long.MAX_VALUE) : oldestMillis,
+            first == null ? Long.MAX_VALUE : first.timeMillis());
     return agenda != null && oldest < times.log().queueTimeMillis() - BEHIND_MILLIS;
   }
 
@@ -149,37 +152,43 @@ final class CommitOrder implements Lender.Source {
       return needed;
     }
     heedReleases(agenda);
-    return queue.line().count() > 0 || !agenda.isEmpty() || !agenda.isWhole();
+    return queue.line().count() > 0 || !agenda.isDone();
+  }
+
+  @Override
+  public void tick() {
+    indexKeeper.advance();
+    if (needed && agenda == null && owner.mayLend() && !chains.isFetching()) {
+      oldestMillis = queue.oldestMillis().orElse(Long.MAX_VALUE);
+      agenda = new Agenda(queue, fetchers, indexKeeper::isReady);
+      chains.stopListing(agenda::shelved);
+    }
   }
 
   @Override
   public boolean prepare() {
     needed = true;
-    if (!owner.mayLend()) {
+    tick();
+    Agenda current = agenda;
+    if (current == null || !owner.mayLend()) {
       return false;
     }
     owner.beforeLending();
     wantsToReadUntilMillis =
         chains.isFetching() ? times.log().queueTimeMillis() + KEPT_READ_MILLIS : 0;
-    if (chains.isFetching()) {
-      return false;
-    }
-    if (agenda == null) {
-      oldestMillis = queue.oldestMillis().orElse(Long.MAX_VALUE);
-      agenda = new Agenda(queue, fetchers);
-      chains.stopListing(agenda::shelved);
-    }
-    heedReleases(agenda);
-    return agenda.prepare();
+    heedReleases(current);
+    return !chains.isFetching() && current.prepare();
   }
 
   @Override
-  public void gather(int most, Consumer<Loan> gathered) {
-    List<Step> steps = nextSteps(most, /* takesUpLine= */ true);
+  public void gather(Loan loan, int most, Runnable gathered) {
+    List<QueueStep> steps = nextSteps(most, /* takesUpLine= */ true);
     oldestMillis = steps.isEmpty() ? Long.MAX_VALUE : steps.get(0).timeMillis();
-    Fetch fetch = fetchFor(steps.subList(0, fitting(steps, most)));
+    requireNonNull(agenda).keepAhead(loan.items.size() + 2 * most);
+    Fetch fetch = fetchFor(steps.subList(0, fitting(steps, most, loan)));
     if (fetch.named.isEmpty()) {
-      gathered.accept(loanOf(steps, most));
+      extend(loan, steps, most);
+      gathered.run();
       return;
     }
     Backlog backlog = queue.backlog();
@@ -192,19 +201,21 @@ final class CommitOrder implements Lender.Source {
             chains.fetched(chain, found.entries, found.complete);
           }
           // The chains that proved to have nothing are still there to say so.
-          List<Step> left = nextSteps(most, /* takesUpLine= */ false);
+          List<QueueStep> left = nextSteps(most, /* takesUpLine= */ false);
           chains.endFetch();
-          gathered.accept(loanOf(left, most));
+          extend(loan, left, most);
+          gathered.run();
         });
   }
 
   @Override
   public List<QueueEntry> further(Loan loan) {
+    requireNonNull(agenda).keepAhead(FURTHEST_STEP);
     List<QueueEntry> found = new ArrayList<>();
     Set<String> met = new HashSet<>();
     loan.items.forEach(item -> met.add(item.chain().entity));
     long bytes = 0;
-    for (Step step : nextSteps(FURTHEST_STEP, /* takesUpLine= */ false)) {
+    for (QueueStep step : nextSteps(FURTHEST_STEP, /* takesUpLine= */ false)) {
       if (found.size() < FURTHER_ENTITIES && bytes < Batch.FULL_BYTES && met.add(step.entity())) {
         entryOf(step).ifPresent(found::add);
         bytes += step.bytes();
@@ -213,7 +224,7 @@ final class CommitOrder implements Lender.Source {
     return found;
   }
 
-  private Optional<QueueEntry> entryOf(Step step) {
+  private Optional<QueueEntry> entryOf(QueueStep step) {
     return Optional.ofNullable(chains.inHand(step.entity()))
         .map(chain -> chain.fresh.peekFirst())
         .filter(entry -> entry.token() == step.token())
@@ -221,13 +232,12 @@ final class CommitOrder implements Lender.Source {
   }
 
   @Override
-  public void judge(Loan loan, LoanOutcome outcome, long lentNanos) {
-    Batch batch = loan.asBatch(outcome.getOffered());
-    List<Answer> answers = holders.heed(batch, loan.asInBatch(outcome.getAnswersList()));
+  public void judge(Batch batch, List<Answer> given, LoanOutcome outcome, long lentNanos) {
+    List<Answer> answers = holders.heed(batch, given);
     if (!outcome.getHeldUpBy().isEmpty()) {
       holders.noteHeld(outcome.getHeldEntitiesList());
     }
-    if (outcome.hasFailure() && !loan.items.isEmpty()) {
+    if (outcome.hasFailure() && (!batch.items.isEmpty() || oldestMillis != Long.MAX_VALUE)) {
       owner.failed(batch, outcome.getFailure(), lentNanos);
     } else if (answers.stream().anyMatch(Merger::hasVerdict)) {
       owner.answered(batch, answers, lentNanos);
@@ -240,11 +250,12 @@ final class CommitOrder implements Lender.Source {
       owner.heldUp(outcome.getHeldUpBy());
     }
     reachedMicros = outcome.getReachedUs() > 0 ? outcome.getReachedUs() : reachedMicros;
-    if (outcome.getUntied()) {
+    if (outcome.getUntied() && needed) {
       needed = false;
       agenda = null;
       holders.clear();
       chains.resumeListing();
+      indexKeeper.advance();
     }
   }
 
@@ -256,16 +267,18 @@ final class CommitOrder implements Lender.Source {
     }
   }
 
-  /** One more than is asked for, if there is one. */
-  private List<Step> nextSteps(int most, boolean takesUpLine) {
+  /** Of those that are not lent, one more than is asked for, if there is one. */
+  private List<QueueStep> nextSteps(int most, boolean takesUpLine) {
     Agenda current = requireNonNull(agenda);
-    List<Step> steps = new ArrayList<>();
-    for (Iterator<Step> named = current.oldestFirst(); named.hasNext() && steps.size() <= most; ) {
-      Step step = named.next();
-      if (isWaitingInBacklog(step)) {
-        steps.add(step);
-      } else {
+    List<QueueStep> steps = new ArrayList<>();
+    for (Iterator<QueueStep> named = current.oldestFirst();
+        named.hasNext() && steps.size() <= most; ) {
+      QueueStep step = named.next();
+      Chain chain = chains.inHandAsItIsNow(step.entity());
+      if (chain == null ? queue.isParked(step.entity()) : !isWaitingInBacklog(step, chain)) {
         named.remove();
+      } else if (chain == null || step.token() > chain.lentThrough) {
+        steps.add(step);
       }
     }
     if (!current.isWhole() || steps.size() > most) {
@@ -278,17 +291,13 @@ final class CommitOrder implements Lender.Source {
     for (long at = line.start(); at < line.end() && steps.size() <= most; at++) {
       QueueEntry entry = line.get(at);
       if (entry != null && isWaitingInLine(entry)) {
-        steps.add(Step.of(entry));
+        steps.add(QueueStep.of(entry));
       }
     }
     return steps;
   }
 
-  private boolean isWaitingInBacklog(Step step) {
-    Chain chain = chains.inHandAsItIsNow(step.entity());
-    if (chain == null) {
-      return !queue.isParked(step.entity());
-    }
+  private static boolean isWaitingInBacklog(QueueStep step, Chain chain) {
     return !chain.isHeld()
         && step.token() > chain.confirmed
         && (chain.fetched.isEmpty()
@@ -303,16 +312,18 @@ final class CommitOrder implements Lender.Source {
     Chain chain = chains.inHandAsItIsNow(entry.entity());
     return chain != null
         && !chain.isHeld()
+        && entry.token() > chain.lentThrough
         && !chain.fresh.isEmpty()
         && chain.fresh.getFirst().token() <= entry.token();
   }
 
-  /** How many of them one loan may have. */
-  private int fitting(List<Step> steps, int most) {
+  /** How many of them may be added to the loan at once. */
+  private int fitting(List<QueueStep> steps, int most, Loan loan) {
     int allowed = Math.min(most, steps.size());
-    if (queue.catchUpCap() > 0 && !requireNonNull(agenda).isEmpty()) {
-      int share = pace.allowance() == 0 ? 0 : Math.max(1, queue.catchUpCap() / LOANS_A_SECOND);
-      allowed = Math.min(allowed, share);
+    if (isCapped()) {
+      // The cap is charged for what has been confirmed.
+      boolean isSpent = pace.allowance() == 0 || !loan.items.isEmpty();
+      allowed = Math.min(allowed, isSpent ? 0 : Math.max(1, queue.catchUpCap() / LOANS_A_SECOND));
     }
     int count = 0;
     for (long bytes = 0; count < allowed && bytes < Batch.FULL_BYTES; count++) {
@@ -321,21 +332,31 @@ final class CommitOrder implements Lender.Source {
     return count;
   }
 
-  private Fetch fetchFor(List<Step> steps) {
-    Multiset<String> lacking = LinkedHashMultiset.create();
-    for (Step step : steps) {
-      Chain chain = chains.inHand(step.entity());
-      if (chain == null || chain.behind && !chain.inFlight && lastRead(chain) < step.token()) {
-        lacking.add(step.entity());
+  private boolean isCapped() {
+    return queue.catchUpCap() > 0 && !requireNonNull(agenda).isDone();
+  }
+
+  private Fetch fetchFor(List<QueueStep> steps) {
+    Map<Chain, Fetch.Found> lacking = new LinkedHashMap<>();
+    for (QueueStep step : steps) {
+      chains.adopt(step.entity());
+      Chain chain = requireNonNull(chains.inHand(step.entity()));
+      if (chain.inFlight) {
+        chain.turnToken =
+            Math.max(
+                chain.turnToken,
+                step.token()); // Or one batch out of turn after another would have it.
+      } else if (chain.behind && lastRead(chain) < step.token()) {
+        lacking
+            .computeIfAbsent(
+                chain, it -> new Fetch.Found(it.entity, lastRead(it), Integer.MAX_VALUE))
+            .tokens
+            .add(step.token());
       }
     }
+    lacking.keySet().forEach(chains::holdForRead);
     Fetch fetch = new Fetch(2 * Batch.FULL_BYTES);
-    for (String entity : lacking.elementSet()) {
-      chains.adopt(entity);
-      Chain chain = requireNonNull(chains.inHand(entity));
-      chains.holdForRead(chain);
-      fetch.named.add(new Fetch.Found(chain.entity, lastRead(chain), lacking.count(entity)));
-    }
+    fetch.named.addAll(lacking.values());
     return fetch;
   }
 
@@ -343,38 +364,39 @@ final class CommitOrder implements Lender.Source {
     return chain.fetched.isEmpty() ? chain.confirmed : chain.fetched.getLast().token();
   }
 
-  /** It ends before the first step that is not in hand. */
-  private Loan loanOf(List<Step> steps, int most) {
-    Loan loan = new Loan();
+  /** It stops before the first step that is not in hand. */
+  private void extend(Loan loan, List<QueueStep> steps, int most) {
     Map<Chain, PeekingIterator<QueueEntry>> hands = new HashMap<>();
-    int count = fitting(steps, most);
+    int count = fitting(steps, most, loan);
     int lent = 0;
     while (lent < count && addThrough(steps.get(lent), loan, hands)) {
       lent++;
     }
+    loan.isCapped = isCapped();
     if (lent < steps.size()) {
       loan.moreFromMicros = OptionalLong.of(times.micros(steps.get(lent)));
     } else if (!requireNonNull(agenda).isWhole()) {
       loan.moreFromMicros = OptionalLong.of(lent == 0 ? 0 : times.micros(steps.get(lent - 1)));
+    } else {
+      loan.moreFromMicros = OptionalLong.empty();
     }
-    return loan;
   }
 
   /** Returns whether the loan now has that step. */
-  private boolean addThrough(Step step, Loan loan, Map<Chain, PeekingIterator<QueueEntry>> hands) {
+  private boolean addThrough(
+      QueueStep step, Loan loan, Map<Chain, PeekingIterator<QueueEntry>> hands) {
     Chain chain = chains.inHand(step.entity());
-    if (chain == null || chain.inFlight && !hands.containsKey(chain)) {
+    if (chain == null || chain.isOut() && !loan.equals(chain.loan)) {
       return false;
     }
     PeekingIterator<QueueEntry> hand =
         hands.computeIfAbsent(chain, it -> Iterators.peekingIterator(it.sendable()));
     while (hand.hasNext() && requireNonNull(hand.peek()).token() <= step.token()) {
       QueueEntry entry = requireNonNull(hand.next());
-      chains.lend(chain, entry, loan);
-      if (entry.token() == step.token()) {
-        return true;
+      if (entry.token() > chain.lentThrough) {
+        chains.lend(chain, entry, loan);
       }
     }
-    return false;
+    return chain.lentThrough >= step.token();
   }
 }

@@ -2,15 +2,16 @@ package io.fencepost.core.courier;
 
 import io.fencepost.core.port.OtherShards;
 import io.fencepost.core.state.QueueEntry;
+import io.fencepost.core.state.QueueStep;
 
 /** When updates were committed, by the commit clock. */
 record CommitTimes(OtherShards shards, ProgressLog log) {
   long micros(QueueEntry entry) {
-    return micros(Agenda.Step.of(entry));
+    return micros(QueueStep.of(entry));
   }
 
   /** An earlier version did not note it, so there it is worked out from the update's age. */
-  long micros(Agenda.Step step) {
+  long micros(QueueStep step) {
     return step.wallMicros() > 0
         ? step.wallMicros()
         : Math.max(

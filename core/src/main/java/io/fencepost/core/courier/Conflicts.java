@@ -96,27 +96,31 @@ final class Conflicts implements Lender.Source {
   }
 
   @Override
-  public void gather(int most, Consumer<Loan> gathered) {
+  public void gather(Loan loan, int most, Runnable gathered) {
+    if (loan.lent() > 0) {
+      gathered.run();
+      return;
+    }
     read(
         MAX_CHAINS,
         page -> {
           anyFound = false;
           turnTo(page.next);
-          Loan loan = new Loan();
           page.found.forEach(found -> addTo(loan, found));
           // A queue's own time never goes back, and the sort is stable. So chains stay in order.
           loan.items.sort(Comparator.comparingLong(item -> item.entry().timeMillis()));
-          gathered.accept(loan);
+          gathered.run();
         });
   }
 
   @Override
-  public void judge(Loan loan, LoanOutcome outcome, long lentNanos) {
+  public void judge(Batch batch, List<Answer> answers, LoanOutcome outcome, long lentNanos) {
+    if (outcome.getKeepsRest() && answers.isEmpty()) {
+      return;
+    }
     long nowNanos = ports.nanoClock().getAsLong();
     anyFound = false;
     nextNanos = Math.max(nextNanos, nowNanos + REST_FOR_WORK * (nowNanos - lentNanos));
-    Batch batch = loan.asBatch(outcome.getAnswersCount());
-    List<Answer> answers = loan.asInBatch(outcome.getAnswersList());
     for (int i = 0; i < answers.size(); i++) {
       Chain chain = batch.items.get(i).chain();
       if ((i == 0 || batch.endsChain(i - 1)) && chain.parked && isSettled(answers.get(i))) {

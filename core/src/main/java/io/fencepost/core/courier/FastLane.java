@@ -40,6 +40,11 @@ final class FastLane {
     return open && nowNanos >= Math.max(restsUntilNanos, closedUntilNanos);
   }
 
+  /** One that merely waits for its turn is not offered again, and so is no reason to rest. */
+  private static boolean isFinal(Answer answer) {
+    return Merger.hasVerdict(answer) || answer.getWaits() && answer.getMessage().isEmpty();
+  }
+
   /**
    * Its batch is back, and any verdicts have been heeded.
    *
@@ -47,7 +52,7 @@ final class FastLane {
    */
   void ended(Batch batch, List<Answer> answers, long nowNanos) {
     order.strikeConfirmed(batch);
-    if (answers.isEmpty() || !answers.stream().allMatch(Merger::hasVerdict)) {
+    if (answers.isEmpty() || !answers.stream().allMatch(FastLane::isFinal)) {
       restsUntilNanos = nowNanos + REST_NANOS;
     }
     Chain stopped = null;
@@ -59,7 +64,7 @@ final class FastLane {
       } else if (answer.getWaits() && !chain.equals(stopped)) {
         stopped = chain;
         if (answer.getMessage().isEmpty()) {
-          chains.leaveToOrder(chain);
+          chains.leaveToOrder(chain, batch.items.get(i).entry().token());
         }
       }
     }

@@ -15,6 +15,10 @@ final class Fetch {
     final String entity;
     final long afterToken;
     final int mostEntries;
+
+    /** If it has any, these are what is wanted, with whatever comes before them. */
+    final List<Long> tokens = new ArrayList<>(0);
+
     final List<QueueEntry> entries = new ArrayList<>();
     boolean complete;
 
@@ -25,7 +29,12 @@ final class Fetch {
     }
 
     boolean isFull() {
-      return entries.size() >= mostEntries;
+      return entries.size() >= mostEntries
+          || !tokens.isEmpty() && lastToken() >= tokens.get(tokens.size() - 1);
+    }
+
+    long lastToken() {
+      return entries.isEmpty() ? afterToken : entries.get(entries.size() - 1).token();
     }
   }
 
@@ -48,11 +57,13 @@ final class Fetch {
   /** Runs on a worker, which has this object to itself until it is done. */
   Fetch read(Backlog backlog, String sweepAfter, int sweepEntries, boolean anyParked) {
     for (Found found : named) {
+      lookUp(backlog, found);
       found.complete =
           !isFull()
+              && (found.entries.isEmpty() || !found.isFull())
               && backlog.readChain(
                   found.entity,
-                  found.afterToken,
+                  found.lastToken(),
                   entry -> !found.isFull() && take(found, entry) && !found.isFull());
     }
     if (sweepEntries > 0) {
@@ -65,6 +76,25 @@ final class Fetch {
 
   int entries() {
     return entries;
+  }
+
+  /**
+   * Takes the wanted entries for as long as each is the next of its chain. A search would step over
+   * all that the entity has had delivered, and so grow slower with the length of the backlog.
+   */
+  private void lookUp(Backlog backlog, Found found) {
+    for (long token : found.tokens) {
+      QueueEntry entry = isFull() ? null : backlog.entry(found.entity, token);
+      if (entry == null || !isNext(entry, found.lastToken(), backlog)) {
+        return;
+      }
+      take(found, entry);
+    }
+  }
+
+  private static boolean isNext(QueueEntry entry, long afterToken, Backlog backlog) {
+    return entry.previous() == afterToken
+        || afterToken == 0 && !backlog.holds(entry.entity(), entry.previous());
   }
 
   /**

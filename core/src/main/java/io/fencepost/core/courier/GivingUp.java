@@ -37,7 +37,7 @@ final class GivingUp {
   void advance() {
     for (Held held : List.copyOf(waiting)) {
       retries.withdraw(held.chain);
-      if (!held.chain.inFlight) {
+      if (!held.chain.isOut()) {
         waiting.remove(held);
         held.action.accept(() -> release(held.chain));
       }

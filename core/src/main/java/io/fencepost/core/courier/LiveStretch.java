@@ -1,8 +1,8 @@
 package io.fencepost.core.courier;
 
-import io.fencepost.core.courier.Agenda.Step;
 import io.fencepost.core.port.Workers;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.QueueStep;
 
 /**
  * Since when the database has been neither down nor paused. That is kept in the log, so a new
@@ -33,13 +33,13 @@ final class LiveStretch {
   void inheritIfDue() {
     if (mayInherit) {
       mayInherit = false;
-      new BacklogScan(queue.backlog(), Chains.ROOM_FOR_MISSED, Agenda.OLDEST_FIRST.reversed())
+      new BacklogScan(queue.backlog(), Chains.ROOM_FOR_MISSED, QueueStep.OLDEST_FIRST.reversed())
           .run(fetchers, this::inherit);
     }
   }
 
   private void inherit(BacklogScan scan) {
-    for (Step step : scan.found) {
+    for (QueueStep step : scan.found) {
       if (step.timeMillis() >= chains.liveFromMillis()) {
         chains.noteMissed(step.entity(), step.token());
       }

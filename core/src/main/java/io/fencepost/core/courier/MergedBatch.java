@@ -1,10 +1,12 @@
 package io.fencepost.core.courier;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.fencepost.protocol.Answer;
-import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -19,60 +21,70 @@ import java.util.stream.Stream;
  * whatever the clocks say. The batch ends before any update that one outside it might precede.
  */
 final class MergedBatch {
+  private static final int FULL_BYTES = 12 << 20;
   private static final int MAX_FURTHER = 16;
   private static final int HELD_ENTITIES_NAMED = 3;
 
+  /** Of two with the same time, one that has an update in hand goes first. */
+  private static final Comparator<Borrowing> OLDEST_FIRST =
+      Comparator.comparingLong(Borrowing::nextMicros)
+          .thenComparing(it -> it.writes.isEmpty())
+          .thenComparingLong(it -> it.from);
+
   final List<Write> writes = new ArrayList<>();
 
-  /** For each loan, where its writes stand in the batch. */
-  private final List<List<Integer>> places = new ArrayList<>();
+  /** Whose each write is. */
+  private final List<Borrowing> lenders = new ArrayList<>();
 
-  private final List<MergeReply> loans;
+  private final int mostWrites;
+  private long bytes;
   private long reachedMicros;
 
-  /**
-   * @param horizonMicros all that was acknowledged before this time has been lent, or is among what
-   *     a loan has left out
-   */
-  MergedBatch(List<MergeReply> loans, long horizonMicros) {
-    this.loans = loans;
-    reachedMicros = horizonMicros;
-    PriorityQueue<Integer> next =
-        new PriorityQueue<>(
-            Comparator.<Integer>comparingLong(loan -> headOf(loan).getCommittedUs())
-                .thenComparing(Comparator.naturalOrder()));
-    for (int loan = 0; loan < loans.size(); loan++) {
-      places.add(new ArrayList<>());
-      lineUp(loan, next);
-    }
-    while (!next.isEmpty() && headOf(next.element()).getCommittedUs() <= reachedMicros) {
-      int loan = next.remove();
-      writes.add(headOf(loan));
-      places.get(loan).add(writes.size() - 1);
-      lineUp(loan, next);
-    }
+  MergedBatch(int mostWrites) {
+    this.mostWrites = mostWrites;
   }
 
+  boolean isFull() {
+    return writes.size() >= mostWrites || bytes >= FULL_BYTES;
+  }
+
+  /** All shards' updates up to this time are in it, or were in an earlier one. */
   long reachedMicros() {
     return reachedMicros;
   }
 
-  int offeredOf(int loan) {
-    return places.get(loan).size();
+  /** Takes what it may from the loans. Returns the one that would have to give the next update. */
+  Borrowing takeFrom(Collection<Borrowing> loans) {
+    PriorityQueue<Borrowing> next = new PriorityQueue<>(OLDEST_FIRST);
+    next.addAll(loans);
+    while (!isFull() && !next.element().writes.isEmpty()) {
+      Borrowing oldest = next.remove();
+      Write write = oldest.take();
+      writes.add(write);
+      lenders.add(oldest);
+      bytes += write.getSerializedSize();
+      next.add(oldest);
+    }
+    reachedMicros = next.element().nextMicros();
+    return next.element();
   }
 
-  List<Answer> answersOf(int loan, List<Answer> all) {
-    return places.get(loan).stream().map(all::get).toList();
+  /** Sorts the writes, or their answers, by whose they are. */
+  <T> ListMultimap<Borrowing, T> byLender(List<T> oneForEachWrite) {
+    ListMultimap<Borrowing, T> sorted = ArrayListMultimap.create();
+    for (int i = 0; i < oneForEachWrite.size(); i++) {
+      sorted.put(lenders.get(i), oneForEachWrite.get(i));
+    }
+    return sorted;
   }
 
   /**
    * The oldest updates of a few other entities, from beyond its end. They may only be rehearsed.
    */
-  List<Write> further() {
+  List<Write> further(Collection<Borrowing> loans) {
     Set<String> met = new HashSet<>(Lists.transform(writes, Write::getEntity));
     return loans.stream()
-        .flatMap(
-            lent -> Stream.concat(lent.getWritesList().stream(), lent.getFurtherList().stream()))
+        .flatMap(lent -> Stream.concat(lent.writes.stream(), lent.further.stream()))
         .filter(write -> met.add(write.getEntity()))
         .limit(MAX_FURTHER)
         .map(write -> write.toBuilder().setOnlyRehearsed(true).build())
@@ -96,18 +108,5 @@ final class MergedBatch {
         .limit(HELD_ENTITIES_NAMED)
         .mapToObj(i -> writes.get(i).getEntity())
         .toList();
-  }
-
-  private void lineUp(int loan, PriorityQueue<Integer> next) {
-    MergeReply lent = loans.get(loan);
-    if (offeredOf(loan) < lent.getWritesCount()) {
-      next.add(loan);
-    } else if (lent.hasMoreFromUs()) {
-      reachedMicros = Math.min(reachedMicros, lent.getMoreFromUs());
-    }
-  }
-
-  private Write headOf(int loan) {
-    return loans.get(loan).getWrites(offeredOf(loan));
   }
 }

@@ -4,47 +4,41 @@ import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.protocol.Answer;
-import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.LoanOutcome;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers for all shards. In each round it borrows their oldest updates, offers those as one
- * {@link MergedBatch}, and gives each shard its answers.
+ * {@link MergedBatch}, and gives each shard its answers. It gathers the next batch while the
+ * database writes. If that leaves any update behind, it gives back all that it has, and begins
+ * again.
  *
  * <p>It offers nothing in order without a loan from every shard, however long that takes. A silent
  * one may hold an update that could never be applied once a later one had overtaken it.
  *
- * <p>Nobody is elected to this. Whichever courier has work, and is not being asked by another,
- * begins; of two that meet, the one with the lower hashes goes on, and one that gets nowhere makes
- * way. Two at once do no harm. See journal/commit-order.md.
+ * <p>Nobody is elected to this. Whichever courier has work asks the first shard, and the one that
+ * gets its loan goes on. One that gets nowhere makes way. Two at once do no harm. See
+ * journal/commit-order.md and journal/merger-rounds.md.
  */
 final class Merger {
-  /** A round that still lacks a loan by then ends. It outlasts a dead merger's loans. */
+  /** A round that has got no further for so long ends. It outlasts a dead merger's loans. */
   private static final long GATHER_NANOS = Lender.LAPSE_NANOS + 500_000_000;
 
-  private static final long EXTEND_NANOS = Lender.LAPSE_NANOS / 4;
-  private static final long ASK_AGAIN_NANOS = 50_000_000;
+  /** After so long, a silent shard no longer keeps the others' updates from the fast lane. */
+  private static final long PATIENCE_NANOS = 400_000_000;
+
   private static final long SLACK_NANOS = 200_000_000;
+  private static final long HELD_UP_REST_NANOS = 250_000_000;
 
-  /** For each shard, so that all of them together try a database that is down at this pace. */
-  private static final long REST_NANOS = 250_000_000;
-
-  private static final int ENTRIES_AFTER_FAILURE = 64;
+  /** For updates that were only too young for the last round. */
+  private static final long MOMENT_NANOS = 10_000_000;
 
   private static final String HELD_UP = "All that may be tied to it waits for the update of ";
 
@@ -58,67 +52,73 @@ final class Merger {
           .setValue(ByteString.copyFromUtf8("{}"))
           .build();
 
-  /** Shards are named by their first hashes. */
+  /** The gathering of one batch. */
   private static final class Round {
-    final Set<Long> shards = new TreeSet<>();
-    final Map<Long, Long> askedNanos = new HashMap<>();
-    final Map<Long, MergeReply> loans = new TreeMap<>();
-    final long horizonMicros;
+    final long number;
     final long beganNanos;
-    boolean offered;
-    long extendNanos;
+    final MergedBatch batch;
+    long advancedNanos;
+    boolean isComplete;
 
-    Round(long horizonMicros, long nowNanos) {
-      this.horizonMicros = horizonMicros;
+    /** Whether the shards have more than the batch could take. */
+    boolean isBehind;
+
+    /** Set while the others have their updates back, and only this one is asked. */
+    @Nullable Borrowing awaited;
+
+    boolean hasAwaited;
+
+    Round(long number, long nowNanos, MergedBatch batch) {
+      this.number = number;
+      this.batch = batch;
       beganNanos = nowNanos;
-      extendNanos = nowNanos + EXTEND_NANOS;
-    }
-
-    /** By the lenders' own word, since a node's list of shards may be out of date. */
-    boolean hasAllKeys() {
-      long covered = 0;
-      for (Map.Entry<Long, MergeReply> loan : loans.entrySet()) {
-        covered =
-            loan.getKey() <= covered ? Math.max(covered, loan.getValue().getUntil()) : covered;
-      }
-      return covered == KeyHash.SPACE;
+      advancedNanos = nowNanos;
     }
   }
 
-  private final MergeCall.Stream stream;
+  private final boolean isInOrder;
   private final Lender own;
   private final ApplyQueue queue;
   private final Ports ports;
-  private final long periodNanos;
-
-  /** A shard is asked only once it has had its last answers. */
-  private final Map<Long, Integer> openCalls = new HashMap<>();
+  private final MergerPace pace;
+  private final Borrowings loans;
 
   private @Nullable Round round;
+  private long rounds;
   private long nextRoundNanos;
-  private boolean goesOn;
-  private boolean hasFailed;
+  private long reachedMicros;
+  private boolean isWriting;
+
+  /** Whether the first shard has lent to it, and it has not made way since. */
+  private boolean hasRole;
 
   /** Whether the last answers left an update locked or failing. */
   private boolean isHeldUp;
 
-  /** So that a clock which is ahead of this one holds its updates back for one round at most. */
-  private long latestLentMicros;
+  private boolean mustBeginAgain;
+  private boolean mustYield;
+  private boolean isAdvancing;
+  private boolean hasNews;
 
   Merger(MergeCall.Stream stream, Lender own, ApplyQueue queue, Ports ports, long periodNanos) {
-    this.stream = stream;
+    isInOrder = stream == MergeCall.Stream.IN_ORDER;
     this.own = own;
     this.queue = queue;
     this.ports = ports;
-    this.periodNanos = periodNanos;
+    pace = new MergerPace(periodNanos);
+    loans = new Borrowings(stream, own, queue, ports, this::heard);
+  }
+
+  static boolean hasVerdict(Answer answer) {
+    return answer.getVerdict() != Answer.Verdict.VERDICT_UNSPECIFIED;
   }
 
   boolean isOffering() {
-    return own.isLending() || round != null && round.offered;
+    return own.isLending() || isWriting;
   }
 
   boolean hasWork() {
-    return round != null || goesOn || own.isLending() || own.hasWork();
+    return round != null || hasRole || isOffering() || own.hasWork();
   }
 
   void handle(MergeCall call, Consumer<MergeReply> reply) {
@@ -126,245 +126,285 @@ final class Merger {
   }
 
   void tick(long nowNanos) {
-    Round current = round;
-    if (current == null) {
-      beginIfDue(nowNanos);
-    } else if (nowNanos >= current.extendNanos) {
-      current.extendNanos = nowNanos + EXTEND_NANOS;
-      current.loans.forEach(
-          (shard, lent) -> send(shard, call().setExtend(lent.getLoan()), none -> {}));
-    }
     own.tick(nowNanos);
-    advance();
+    advance(() -> loans.all().forEach(it -> it.extendIfDue(reachedMicros)));
   }
 
-  private void beginIfDue(long nowNanos) {
-    if (queue.isPaused() || own.isServedByAnother(nowNanos)) {
-      goesOn = false;
-    } else if (nowNanos >= nextRoundNanos && (goesOn || own.hasWork())) {
-      round =
-          new Round(
-              Math.max(ports.otherShards().commitClock().earliest(), latestLentMicros), nowNanos);
-      round.shards.addAll(List.of(0L, own.range().getFrom()));
-      round.shards.addAll(ports.otherShards().firstHashes());
-    }
-  }
-
-  /** Any call may be answered at once, and so may lead here again. */
-  private void advance() {
-    Round current = round;
-    if (current == null || current.offered) {
+  private void heard(Borrowing from, MergeReply.State state) {
+    if (round == null && !hasRole && !isWriting) {
+      if (from.hasLoan()) {
+        from.settle(LoanOutcome.newBuilder(), List.of());
+      }
       return;
     }
-    long nowNanos = ports.nanoClock().getAsLong();
-    if (queue.isPaused()) {
-      abandon(current);
-    } else if (current.hasAllKeys()) {
-      offer(current);
-    } else if (nowNanos - current.beganNanos < GATHER_NANOS) {
-      List.copyOf(current.shards).forEach(shard -> askIfDue(shard, current, nowNanos));
-    } else if (isInOrder()) {
-      probe(current);
-    } else {
-      offer(current);
-    }
+    mustBeginAgain |= state == MergeReply.State.LOST;
+    mustYield |=
+        state == MergeReply.State.PAUSED || state == MergeReply.State.TAKEN && from.from == 0;
+    advance(() -> {});
   }
 
-  private void askIfDue(long shard, Round current, long nowNanos) {
-    Long askedNanos = current.askedNanos.get(shard);
-    if (isGathering(current)
-        && !current.loans.containsKey(shard)
-        && !openCalls.containsKey(shard)
-        && (askedNanos == null || nowNanos - askedNanos >= ASK_AGAIN_NANOS)) {
-      current.askedNanos.put(shard, nowNanos);
-      int share = hasFailed ? 0 : 2 * Batch.MAX_ENTRIES / current.shards.size();
-      // What waits takes up room, and what need not wait may lie behind it.
-      int most =
-          isHeldUp && !hasFailed ? Batch.MAX_ENTRIES : Math.max(ENTRIES_AFTER_FAILURE, share);
-      send(
-          shard,
-          call().setBorrow(most).setWantsFurther(isHeldUp || hasFailed),
-          reply -> replied(shard, current, reply));
+  /** Any call may be answered at once. What follows from that waits until the change is whole. */
+  private void advance(Runnable change) {
+    hasNews = true;
+    if (isAdvancing) {
+      change.run();
+      return;
     }
+    isAdvancing = true;
+    change.run();
+    while (hasNews) {
+      hasNews = false;
+      step(ports.nanoClock().getAsLong());
+    }
+    isAdvancing = false;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private boolean isGathering(Round some) {
-    return some == round && !some.offered;
-  }
-
-  private void replied(long shard, Round askedIn, MergeReply reply) {
-    if (reply.getUntil() > shard && reply.getUntil() < KeyHash.SPACE) {
-      askedIn.shards.add(reply.getUntil());
-    }
-    boolean mustYield =
-        reply.getState() == MergeReply.State.PAUSED
-            || reply.getState() == MergeReply.State.TAKEN
-                && reply.getTakenBy() < own.range().getFrom();
-    if (reply.getState() != MergeReply.State.LENT) {
-      if (mustYield && isGathering(askedIn)) {
-        abandon(askedIn);
+  private void step(long nowNanos) {
+    mustYield |= queue.isPaused() && (round != null || hasRole);
+    if (mustYield || mustBeginAgain) {
+      if (!isWriting) {
+        long restNanos = mustYield ? SLACK_NANOS : 0;
+        loans.giveAllBack(end(/* goOn= */ true, nowNanos + restNanos));
       }
-    } else if (isGathering(askedIn)) {
-      askedIn.loans.put(shard, reply);
-    } else {
-      giveBack(shard, reply, LoanOutcome.newBuilder());
+      return;
     }
-    advance();
+    if (round == null && nowNanos >= nextRoundNanos && (hasRole || wantsRole())) {
+      round = new Round(++rounds, nowNanos, new MergedBatch(pace.mostWrites()));
+      loans.learnShards();
+    }
+    Round current = round;
+    if (current != null && !current.isComplete) {
+      gather(current, nowNanos);
+    }
+    if (current != null && current.isComplete && !isWriting && !mustYield && !mustBeginAgain) {
+      offer(current, nowNanos);
+    }
   }
 
-  private void abandon(Round current) {
-    end(/* goOn= */ false, ports.nanoClock().getAsLong() + SLACK_NANOS);
-    giveAllBack(current, loan -> LoanOutcome.newBuilder());
+  private boolean wantsRole() {
+    return !isWriting
+        && !queue.isPaused()
+        && !own.servesAnother(own.range().getFrom())
+        && own.hasWork();
+  }
+
+  private void gather(Round current, long nowNanos) {
+    Borrowing awaited = hasRole ? current.awaited : loans.first();
+    if (awaited != null && awaited.hasLoan() && (!hasRole || hasGotOn(awaited, current))) {
+      hasRole = true;
+      current.awaited = null;
+      current.advancedNanos = nowNanos;
+      awaited = null;
+    }
+    Borrowing lacking = awaited != null ? awaited : merge(current, nowNanos);
+    if (current.isComplete) {
+      pace.gathered(nowNanos - current.beganNanos);
+      return;
+    }
+    for (Borrowing loan : awaited != null ? List.of(awaited) : loans.all()) {
+      ask(loan, current);
+    }
+    if (nowNanos - current.advancedNanos >= PATIENCE_NANOS && !isWriting) {
+      loseHope(current, lacking, nowNanos);
+    }
+  }
+
+  private boolean hasGotOn(Borrowing loan, Round current) {
+    return !loan.writes.isEmpty() || isSpent(loan, current);
+  }
+
+  /** Whether the shard has lent all that it will for this round. */
+  private boolean isSpent(Borrowing loan, Round current) {
+    return loan.hasAnswered(current.number)
+        && (!loan.hasMore() || loan.isCapped() || pace.hasFailed());
+  }
+
+  /** Returns the shard that the batch waits for, unless that is complete. */
+  private Borrowing merge(Round current, long nowNanos) {
+    Borrowing missing = loans.firstMissing();
+    if (missing != null) {
+      return missing;
+    }
+    int before = current.batch.writes.size();
+    Borrowing next = current.batch.takeFrom(loans.covering());
+    if (current.batch.writes.size() > before) {
+      current.advancedNanos = nowNanos;
+    }
+    current.isComplete = current.batch.isFull() || isSpent(next, current);
+    current.isBehind = current.batch.isFull() || next.hasMore();
+    return next;
+  }
+
+  private void ask(Borrowing loan, Round current) {
+    int most = pace.piece(loans.all().size());
+    if (!isSpent(loan, current) && loan.mayAsk(most)) {
+      loan.ask(
+          MergeCall.newBuilder().setBorrow(most).setWantsFurther(isTroubled()),
+          current.number,
+          isInOrder ? ports.otherShards().commitClock().earliest() : Long.MAX_VALUE);
+    }
+  }
+
+  private boolean isTroubled() {
+    return isHeldUp || pace.hasFailed();
+  }
+
+  /** The round has got no further for a while. */
+  private void loseHope(Round current, Borrowing lacking, long nowNanos) {
+    loans.learnShards();
+    boolean isOver = nowNanos - current.advancedNanos >= GATHER_NANOS;
+    if (!isInOrder) {
+      if (isOver) {
+        goOnWithout(current, nowNanos);
+      }
+    } else if (!current.batch.writes.isEmpty()) {
+      current.isComplete = true;
+    } else if (isOver) {
+      probe(lacking);
+    } else if (hasRole && !current.hasAwaited) {
+      current.hasAwaited = true;
+      current.awaited = lacking;
+      loans.giveUpdatesBack(
+          LoanOutcome.newBuilder().setReturnsInMs(millisOf(Lender.LAPSE_NANOS)).build());
+    }
+  }
+
+  /** Conflicts need not wait for a silent shard's. */
+  private void goOnWithout(Round current, long nowNanos) {
+    current.advancedNanos = nowNanos;
+    current.isComplete = hasRole;
+    hasRole = true;
+    List<Borrowing> lent = loans.all().stream().filter(Borrowing::hasLoan).toList();
+    if (!lent.isEmpty()) {
+      current.batch.takeFrom(lent);
+    }
   }
 
   /**
    * A shard lends only what its mark in the database covers, so it may be the database that is
    * away. Or that no longer needs the order.
    */
-  private void probe(Round current) {
-    current.offered = true;
-    ports
-        .databases()
-        .offer(
-            queue.database(),
-            List.of(PROBE),
-            answers -> {
-              boolean untied = answers.stream().anyMatch(Answer::getUntied);
-              LoanOutcome.Builder outcome =
-                  makeWay(current).setUntied(untied).setLacksAShard(!untied);
-              giveAllBack(current, loan -> outcome);
-            },
-            why -> failed(current, loan -> 0, why));
+  private void probe(Borrowing lacking) {
+    round = null;
+    write(
+        List.of(PROBE),
+        answers -> {
+          boolean untied = answers.get(0).getUntied();
+          loans.tellAll(makeWay().setUntied(untied).setLacksAShard(!untied), lacking);
+        },
+        why -> loans.tellAll(makeWay().setFailure(why), lacking));
   }
 
-  private void offer(Round current) {
-    current.offered = true;
-    List<MergeReply> loans = List.copyOf(current.loans.values());
-    latestLentMicros =
-        loans.stream()
-            .flatMap(it -> it.getWritesList().stream())
-            .mapToLong(Write::getCommittedUs)
-            .max()
-            .orElse(0);
-    MergedBatch batch =
-        new MergedBatch(loans, isInOrder() ? current.horizonMicros : Long.MAX_VALUE);
+  private void offer(Round current, long nowNanos) {
+    round = null;
+    MergedBatch batch = current.batch;
+    long dueNanos = current.beganNanos + pace.periodNanos();
     if (batch.writes.isEmpty()) {
-      answered(current, batch, List.of());
+      reachedMicros = batch.reachedMicros();
+      if (loans.all().stream().noneMatch(Borrowing::hasWaiting)) {
+        loans.giveAllBack(end(/* goOn= */ false, dueNanos).setReachedUs(reachedMicros));
+      } else {
+        nextRoundNanos = current.isBehind ? dueNanos : nowNanos + MOMENT_NANOS;
+      }
       return;
     }
+    long nextNanos = current.isBehind ? nowNanos : dueNanos;
     List<Write> writes = new ArrayList<>(batch.writes);
-    if (isHeldUp || hasFailed) {
-      writes.addAll(batch.further());
+    if (isTroubled()) {
+      writes.addAll(batch.further(loans.covering()));
     }
+    write(
+        writes,
+        answers -> answered(batch, answers.subList(0, batch.writes.size()), nowNanos, nextNanos),
+        why -> failed(batch, why));
+    if (isInOrder && !isTroubled()) {
+      long worthNanos = current.isBehind ? 0 : pace.nanosUntilWorthGathering();
+      nextRoundNanos = Math.max(nextNanos, nowNanos + worthNanos);
+      hasNews = true;
+    }
+  }
+
+  private void write(List<Write> writes, Consumer<List<Answer>> answered, Consumer<String> failed) {
+    isWriting = true;
+    nextRoundNanos = Long.MAX_VALUE;
     ports
         .databases()
         .offer(
             queue.database(),
             writes,
             answers -> {
-              if (answers.size() == writes.size()) {
-                answered(current, batch, answers.subList(0, batch.writes.size()));
-              } else {
-                String why = "The database answered " + answers.size() + " of " + writes.size();
-                failed(current, batch::offeredOf, why);
-              }
+              String why = "The database answered " + answers.size() + " of " + writes.size();
+              boolean isWhole = answers.size() == writes.size();
+              wrote(isWhole ? () -> answered.accept(answers) : () -> failed.accept(why));
             },
-            why -> failed(current, batch::offeredOf, why));
+            why -> wrote(() -> failed.accept(why)));
   }
 
-  private void answered(Round current, MergedBatch batch, List<Answer> answers) {
-    Optional<String> stuck = batch.firstStuck(answers);
-    boolean someWait = answers.stream().anyMatch(Answer::getWaits);
-    boolean gotNowhere = !answers.isEmpty() && answers.stream().noneMatch(Merger::hasVerdict);
-    isHeldUp = stuck.isPresent();
-    if (gotNowhere && !someWait) {
-      failed(current, batch::offeredOf, stuck.orElse(""));
+  private void wrote(Runnable consequence) {
+    isWriting = false;
+    advance(consequence);
+  }
+
+  private void answered(MergedBatch batch, List<Answer> answers, long sentNanos, long nextNanos) {
+    long nowNanos = ports.nanoClock().getAsLong();
+    boolean allPassed = answers.stream().allMatch(Merger::hasPassed);
+    boolean untied = answers.get(0).getUntied();
+    if (allPassed && !untied && isInOrder) {
+      isHeldUp = false;
+      pace.answered(batch, nowNanos - sentNanos, /* ranOutOfTime= */ false);
+      reachedMicros = batch.reachedMicros();
+      nextRoundNanos = nextNanos;
+      loans.confirm(batch, answers);
       return;
     }
-    hasFailed &= answers.isEmpty();
-    boolean isBehind = !answers.isEmpty() && batch.reachedMicros() < current.horizonMicros;
-    long restNanos = gotNowhere ? REST_NANOS : isBehind ? 0 : periodNanos;
-    boolean anyWaited =
-        current.loans.values().stream()
-            .anyMatch(it -> it.getWritesCount() > 0 || it.hasMoreFromUs());
-    boolean untied = !answers.isEmpty() && answers.get(0).getUntied();
-    LoanOutcome.Builder outcome =
-        end(anyWaited && !untied, current.beganNanos + restNanos)
+    Optional<String> stuck = batch.firstStuck(answers);
+    boolean someWait = answers.stream().anyMatch(Answer::getWaits);
+    boolean gotNowhere = answers.stream().noneMatch(Merger::hasVerdict);
+    isHeldUp = stuck.isPresent();
+    if (gotNowhere && !someWait) {
+      failed(batch, stuck.orElse(""));
+      return;
+    }
+    boolean allJudged = answers.stream().allMatch(Merger::hasVerdict);
+    pace.answered(batch, nowNanos - sentNanos, /* ranOutOfTime= */ !allJudged && !someWait);
+    reachedMicros = allJudged ? batch.reachedMicros() : reachedMicros;
+    loans.giveAllBack(
+        batch,
+        answers,
+        end(/* goOn= */ !untied, gotNowhere ? sentNanos + HELD_UP_REST_NANOS : nextNanos)
             .setHeldUpBy(stuck.filter(it -> someWait).map(HELD_UP::concat).orElse(""))
             .addAllHeldEntities(batch.heldEntities(answers))
-            .setReachedUs(answers.stream().allMatch(Merger::hasVerdict) ? batch.reachedMicros() : 0)
-            .setUntied(untied);
-    giveAllBack(
-        current,
-        loan ->
-            outcome
-                .clone()
-                .setOffered(batch.offeredOf(loan))
-                .addAllAnswers(batch.answersOf(loan, answers)));
+            .setReachedUs(reachedMicros)
+            .setUntied(untied));
   }
 
-  static boolean hasVerdict(Answer answer) {
-    return answer.getVerdict() != Answer.Verdict.VERDICT_UNSPECIFIED;
+  private static boolean hasPassed(Answer answer) {
+    return answer.getVerdict() == Answer.Verdict.APPLIED
+        || answer.getVerdict() == Answer.Verdict.STALE;
   }
 
-  private void failed(Round current, IntUnaryOperator offeredOf, String why) {
-    hasFailed = true;
-    LoanOutcome.Builder outcome = makeWay(current).setFailure(why);
-    giveAllBack(current, loan -> outcome.clone().setOffered(offeredOf.applyAsInt(loan)));
+  private void failed(MergedBatch batch, String why) {
+    loans.giveAllBack(batch, List.of(), makeWay().setFailure(why));
   }
 
   /** Another node may reach the database, or the shard, that this one cannot. */
-  private LoanOutcome.Builder makeWay(Round current) {
-    long restNanos = REST_NANOS * Math.min(current.shards.size(), GATHER_NANOS / REST_NANOS);
-    return end(/* goOn= */ false, ports.nanoClock().getAsLong() + restNanos);
+  private LoanOutcome.Builder makeWay() {
+    return end(/* goOn= */ false, ports.nanoClock().getAsLong() + pace.failed(loans.all().size()));
   }
 
-  /** Conflicts keep a pace of their own. */
+  /** Drops what has been gathered. The loans must then be given back, with what it returns. */
   private LoanOutcome.Builder end(boolean goOn, long nextNanos) {
     round = null;
-    goesOn = goOn && isInOrder();
+    hasRole &= goOn && isInOrder && !mustYield;
+    mustYield = false;
+    mustBeginAgain = false;
+    hasNews = true;
     nextRoundNanos = nextNanos;
     long returnsInNanos = Math.max(0, nextNanos - ports.nanoClock().getAsLong()) + SLACK_NANOS;
-    return LoanOutcome.newBuilder().setReturnsInMs(goesOn ? (int) (returnsInNanos / 1_000_000) : 0);
+    return LoanOutcome.newBuilder().setReturnsInMs(hasRole ? millisOf(returnsInNanos) : 0);
   }
 
-  private void giveAllBack(Round current, IntFunction<LoanOutcome.Builder> outcomeOf) {
-    int loan = 0;
-    for (Map.Entry<Long, MergeReply> lent : current.loans.entrySet()) {
-      giveBack(lent.getKey(), lent.getValue(), outcomeOf.apply(loan++));
-    }
-  }
-
-  private void giveBack(long shard, MergeReply lent, LoanOutcome.Builder outcome) {
-    outcome.setUnansweredThrough(
-        ports.otherShards().unansweredHere(queue.database(), lent.getWritesList()));
-    send(shard, call().setGiveBack(outcome.setLoan(lent.getLoan())), none -> {});
-  }
-
-  private void send(long shard, MergeCall.Builder call, Consumer<MergeReply> replied) {
-    openCalls.merge(shard, 1, Integer::sum);
-    Consumer<MergeReply> done =
-        reply -> {
-          openCalls.computeIfPresent(shard, (same, open) -> open == 1 ? null : open - 1);
-          replied.accept(reply);
-        };
-    if (shard == call.getMerger()) {
-      own.handle(call.setLender(shard).build(), done);
-    } else {
-      ports.otherShards().call(call.setLender(shard).build(), done);
-    }
-  }
-
-  private MergeCall.Builder call() {
-    return MergeCall.newBuilder()
-        .setMerger(own.range().getFrom())
-        .setDatabase(queue.database().getId())
-        .setChangedIn(queue.database().getChangedIn())
-        .setStream(stream);
-  }
-
-  private boolean isInOrder() {
-    return stream == MergeCall.Stream.IN_ORDER;
+  private static int millisOf(long nanos) {
+    return (int) (nanos / 1_000_000);
   }
 }

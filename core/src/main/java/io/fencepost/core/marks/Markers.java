@@ -18,7 +18,6 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Intent;
 import io.fencepost.protocol.LineageNote;
 import io.fencepost.protocol.LogEntry;
-import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Step;
@@ -157,7 +156,12 @@ public final class Markers implements Databases {
       Consumer<List<Answer>> answered,
       Consumer<String> failed) {
     Runnable offer = () -> ports.databases().offer(database, writes, answered, failed);
-    onceCovered(database.getId(), writes, offer, failed);
+    if (!writes.isEmpty() && writes.get(0).getCommittedUs() != 0) {
+      // A merged batch: each lender has seen to its own mark.
+      requireNonNull(markers.get(database.getId())).onceCovered(0, offer, failed);
+    } else {
+      onceMarked(database, writes, offer, failed);
+    }
   }
 
   @Override
@@ -167,26 +171,17 @@ public final class Markers implements Databases {
       Consumer<List<Answer>> answered,
       Consumer<String> failed) {
     Runnable offer = () -> ports.databases().offerWithOthers(database, writes, answered, failed);
-    onceCovered(database.getId(), writes, offer, failed);
+    onceMarked(database, writes, offer, failed);
   }
 
-  /** Holds back updates that are lent to another shard's courier, as if they were offered here. */
-  public Consumer<MergeReply> covering(int database, Consumer<MergeReply> reply) {
-    return loan ->
-        onceCovered(
-            database,
-            loan.getWritesList(),
-            () -> reply.accept(loan),
-            why -> reply.accept(MergeReply.getDefaultInstance()));
-  }
-
-  private void onceCovered(
-      int database, List<Write> writes, Runnable send, Consumer<String> failed) {
+  @Override
+  public void onceMarked(
+      Database database, List<Write> writes, Runnable marked, Consumer<String> failed) {
     if (writes.isEmpty()) {
-      send.run();
+      marked.run();
     } else {
       long highestToken = writes.stream().mapToLong(Write::getToken).max().orElseThrow();
-      requireNonNull(markers.get(database)).onceCovered(highestToken, send, failed);
+      requireNonNull(markers.get(database.getId())).onceCovered(highestToken, marked, failed);
     }
   }
 

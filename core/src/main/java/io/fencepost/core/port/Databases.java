@@ -32,8 +32,17 @@ public interface Databases {
   }
 
   /**
-   * Likewise, with what the database has committed for each entity, in order. While its rows are
-   * compared after a restore or an override, they include the runs of updates that it has lost.
+   * For writes that are lent to a merger, whose own shard's mark says nothing of them. Exactly one
+   * callback follows, and {@code marked} perhaps at once.
+   */
+  default void onceMarked(
+      Database database, List<Write> writes, Runnable marked, Consumer<String> failed) {
+    marked.run();
+  }
+
+  /**
+   * As for an offer, with what the database has committed for each entity, in order. While its rows
+   * are compared after a restore or an override, they include the runs of updates that it has lost.
    */
   void read(
       Database database,

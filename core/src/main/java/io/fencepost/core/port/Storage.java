@@ -14,7 +14,8 @@ public interface Storage {
     RECORDS,
     RECEIPTS,
     BACKLOG,
-    PARKED
+    PARKED,
+    BACKLOG_TIMES
   }
 
   /** Looks at one row of a scan, and says whether to go on. */

@@ -219,13 +219,11 @@ public final class Reign {
 
   /** Exactly one reply follows, unless the reign ends. */
   public void merge(MergeCall call, Consumer<MergeReply> reply) {
-    Consumer<MergeReply> covered =
-        markers.map(it -> it.covering(call.getDatabase(), reply)).orElse(reply);
     couriers.stream()
         .filter(it -> it.queue().database().getId() == call.getDatabase())
         .findFirst()
         .ifPresentOrElse(
-            it -> it.merge(call, covered), () -> reply.accept(MergeReply.getDefaultInstance()));
+            it -> it.merge(call, reply), () -> reply.accept(MergeReply.getDefaultInstance()));
   }
 
   /** The state has just replayed that entry of this reign. */

@@ -71,7 +71,7 @@ public final class ApplyQueue {
     line =
         new MemoryQueue(
             image.getLineList().stream().map(QueueEntry::from).toList(), image.getNextPosition());
-    backlog = new Backlog(storage, database.getId());
+    backlog = new Backlog(storage, image);
     ages = new Ages(image.getBacklogFromMsMap());
     witnesses = new Witnesses(image);
     givenUp = new GivenUp(storage, image);
@@ -362,6 +362,7 @@ public final class ApplyQueue {
     progress.getConfirmedBacklogList().forEach(this::trim);
     line.between(0, progress.getShelveBelow()).forEach(this::shelve);
     line.closeUp();
+    backlog.byTime().replay(progress, backlog, backlogCount() == 0);
     progress.getParkedList().forEach(this::park);
     liveFromMillis = Math.max(liveFromMillis, progress.getLiveFromMs());
     if (progress.hasSweptTo()) {
@@ -462,6 +463,10 @@ public final class ApplyQueue {
     if (mayWriteMore(database.getJdbc(), changed.getJdbc())) {
       remappedAtToken = tokenCeiling;
     }
+    if (!changed.getAddress().equals(database.getAddress())
+        && !changed.getAddress().startsWith("jdbc:")) {
+      backlog.byTime().drop(); // A stand-in store would never say that it needs no order.
+    }
     database = changed;
   }
 
@@ -509,6 +514,7 @@ public final class ApplyQueue {
     if (shedTo != null) {
       image.getSheddingBuilder().setKept(backlog.kept()).setTo(shedTo);
     }
+    backlog.byTime().addTo(image);
     resumptions.addTo(image);
     witnesses.addTo(image);
     givenUp.addTo(image);
@@ -530,7 +536,7 @@ public final class ApplyQueue {
   }
 
   private void trim(String entity, long token, long timeMillis, int bytes) {
-    backlog.remove(entity, token);
+    backlog.remove(entity, token, timeMillis);
     givenUp.trimmed(entity, token);
     ages.remove(timeMillis);
     backlogBytes -= bytes;

@@ -9,6 +9,7 @@ import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.StoredQueueEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ public final class Backlog {
 
   private final Storage storage;
   private final int database;
+  private final TimeIndex byTime;
   private volatile HashRange kept = HashRange.newBuilder().setUntil(KeyHash.SPACE).build();
 
   /**
@@ -45,9 +47,14 @@ public final class Backlog {
           .<String, Long>build()
           .asMap();
 
-  Backlog(Storage storage, int database) {
+  Backlog(Storage storage, QueueImage image) {
     this.storage = storage;
-    this.database = database;
+    database = image.getDatabase().getId();
+    byTime = new TimeIndex(storage, image);
+  }
+
+  public TimeIndex byTime() {
+    return byTime;
   }
 
   /** Visits one entity's entries above a token. Returns whether it reached their end. */
@@ -124,7 +131,7 @@ public final class Backlog {
     kept = range;
   }
 
-  boolean holds(String entity, long token) {
+  public boolean holds(String entity, long token) {
     return storage.get(Table.BACKLOG, key(entity, token)) != null;
   }
 
@@ -134,10 +141,12 @@ public final class Backlog {
     }
     byte[] content = entry.content().build().toByteArray();
     storage.put(Table.BACKLOG, key(entry.entity(), entry.token()), content);
+    byTime.add(entry);
   }
 
-  void remove(String entity, long token) {
+  void remove(String entity, long token, long timeMillis) {
     storage.delete(Table.BACKLOG, key(entity, token));
+    byTime.remove(entity, token, timeMillis);
   }
 
   void park(ParkedChain chain) {
@@ -161,6 +170,7 @@ public final class Backlog {
 
   void clear() {
     storage.deleteRange(Table.BACKLOG, prefix(database), prefix(database + 1));
+    byTime.drop();
     unparkAll();
   }
 

@@ -54,6 +54,7 @@ final class Reclaimer {
       long needed = (long) (queued * last.fileBytesPerByte);
       if (held != last.fileBytes && isDue(held - needed, needed, room)) {
         store.compact(Table.BACKLOG, from, until);
+        store.compact(Table.BACKLOG_TIMES, from, until);
         long left = store.fileBytes(Table.BACKLOG, from, until);
         double perByte = queued == 0 ? 1 : Math.max(1, (double) left / queued);
         byDatabase.put(database, new Compacted(left, Math.min(MOST_FILE_BYTES_PER_BYTE, perByte)));

@@ -26,7 +26,8 @@ import org.rocksdb.RocksObject;
  * writes.
  */
 final class RocksOptions implements AutoCloseable {
-  static final List<Table> TABLES = List.of(Table.RECEIPTS, Table.BACKLOG, Table.PARKED);
+  static final List<Table> TABLES =
+      List.of(Table.RECEIPTS, Table.BACKLOG, Table.PARKED, Table.BACKLOG_TIMES);
 
   private static final long KIB = 1 << 10;
   private static final long MIB = 1 << 20;

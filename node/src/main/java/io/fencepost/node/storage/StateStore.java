@@ -298,7 +298,7 @@ public final class StateStore implements Storage, AutoCloseable {
   @Override
   public void deleteRange(Table table, byte[] from, byte[] until) {
     marked().deleteRange(table, from, until);
-    if (table == Table.BACKLOG) {
+    if (table == Table.BACKLOG || table == Table.BACKLOG_TIMES) {
       reclaim(table, from, until);
     }
   }

@@ -1,0 +1,152 @@
+package io.fencepost.core.courier;
+
+import com.google.common.collect.ListMultimap;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.LoanOutcome;
+import io.fencepost.protocol.MergeCall;
+import io.fencepost.protocol.MergeReply;
+import io.fencepost.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Merger}'s dealings with all shards, which are named by their first hashes. */
+final class Borrowings implements Borrowing.Borrower {
+  private final MergeCall.Stream stream;
+  private final Lender own;
+  private final ApplyQueue queue;
+  private final Ports ports;
+  private final BiConsumer<Borrowing, MergeReply.State> listener;
+  private final Map<Long, Borrowing> byShard = new TreeMap<>();
+  private List<Borrowing> all = List.of();
+
+  Borrowings(
+      MergeCall.Stream stream,
+      Lender own,
+      ApplyQueue queue,
+      Ports ports,
+      BiConsumer<Borrowing, MergeReply.State> listener) {
+    this.stream = stream;
+    this.own = own;
+    this.queue = queue;
+    this.ports = ports;
+    this.listener = listener;
+  }
+
+  List<Borrowing> all() {
+    return all;
+  }
+
+  Borrowing first() {
+    return of(0);
+  }
+
+  void learnShards() {
+    of(own.range().getFrom());
+    ports.otherShards().firstHashes().forEach(this::of);
+  }
+
+  /**
+   * The loans that follow one another from the first hash on. That goes by the lenders' own word,
+   * since a node's list of shards may be out of date.
+   */
+  List<Borrowing> covering() {
+    List<Borrowing> loans = new ArrayList<>();
+    for (long at = 0; at < KeyHash.SPACE && of(at).hasLoan(); at = of(at).until) {
+      loans.add(of(at));
+    }
+    return loans;
+  }
+
+  /** Null if the loans cover all keys. */
+  @Nullable Borrowing firstMissing() {
+    List<Borrowing> loans = covering();
+    long covered = loans.isEmpty() ? 0 : loans.get(loans.size() - 1).until;
+    return covered < KeyHash.SPACE ? of(covered) : null;
+  }
+
+  /** The loans go on. A shard that had nothing in the batch is spared the call. */
+  void confirm(MergedBatch batch, List<Answer> answers) {
+    ListMultimap<Borrowing, Answer> byLender = batch.byLender(answers);
+    for (Borrowing loan : all) {
+      if (byLender.containsKey(loan)) {
+        loan.settle(
+            LoanOutcome.newBuilder().setKeepsRest(true).setReachedUs(batch.reachedMicros()),
+            byLender.get(loan));
+      }
+    }
+  }
+
+  /**
+   * @param answers none, if the outcome is a failure
+   */
+  void giveAllBack(MergedBatch offered, List<Answer> answers, LoanOutcome.Builder outcome) {
+    ListMultimap<Borrowing, Write> writes = offered.byLender(offered.writes);
+    ListMultimap<Borrowing, Answer> byLender = offered.byLender(answers);
+    for (Borrowing loan : all) {
+      if (loan.hasLoan()) {
+        long unanswered = ports.otherShards().unansweredHere(queue.database(), writes.get(loan));
+        loan.settle(
+            outcome.clone().setOffered(writes.get(loan).size()).setUnansweredThrough(unanswered),
+            byLender.get(loan));
+      }
+    }
+  }
+
+  void giveAllBack(LoanOutcome.Builder outcome) {
+    all.stream().filter(Borrowing::hasLoan).forEach(it -> it.settle(outcome.clone(), List.of()));
+  }
+
+  /** The same, and the shards without a loan hear it too, but for one. */
+  void tellAll(LoanOutcome.Builder outcome, Borrowing except) {
+    all.stream()
+        .filter(it -> it.hasLoan() || !it.equals(except))
+        .forEach(it -> it.settle(outcome.clone(), List.of()));
+  }
+
+  /** Ends the loans that have updates. None of those may be in a batch. */
+  void giveUpdatesBack(LoanOutcome outcome) {
+    all.stream()
+        .filter(it -> !it.writes.isEmpty())
+        .forEach(it -> it.settle(outcome.toBuilder(), List.of()));
+  }
+
+  @Override
+  public void call(long shard, MergeCall.Builder call, Consumer<MergeReply> replied) {
+    call.setMerger(own.range().getFrom())
+        .setLender(shard)
+        .setDatabase(queue.database().getId())
+        .setChangedIn(queue.database().getChangedIn())
+        .setStream(stream);
+    if (shard == call.getMerger()) {
+      own.handle(call.build(), replied);
+    } else {
+      ports.otherShards().call(call.build(), replied);
+    }
+  }
+
+  @Override
+  public void heard(Borrowing from, MergeReply.State state) {
+    if (from.until > from.from && from.until < KeyHash.SPACE) {
+      of(from.until);
+    }
+    listener.accept(from, state);
+  }
+
+  private Borrowing of(long shard) {
+    Borrowing known = byShard.get(shard);
+    if (known == null) {
+      known = new Borrowing(shard, this, ports.nanoClock());
+      byShard.put(shard, known);
+      all = List.copyOf(byShard.values());
+    }
+    return known;
+  }
+}

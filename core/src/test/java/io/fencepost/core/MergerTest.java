@@ -1,0 +1,104 @@
+package io.fencepost.core;
+
+import static io.fencepost.core.TiedTable.BED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.core.port.Storage.Table;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The pace and the cost of delivery in the order of commits, by the simulated clock. */
+final class MergerTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 3);
+
+  @Test
+  void manyShardsThatAllHaveWorkSoonAgreeOnOneMergerThoughCallsAreSlow() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Wards wards = calm(seed, 24);
+      wards.world.callMillis = 200;
+      for (int burst = 0; burst < 3; burst++) {
+        wards.world.pass(1_500);
+        for (int i = 0; i < 40; i++) {
+          wards.move("p" + burst + "/" + i, BED + burst + "/" + i);
+        }
+        wards.world.pass(1_200);
+        assertThat(wards.table.places).as("seed %d", seed).hasSameSizeAs(wards.places);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 24})
+  void aBacklogGoesInLargeBatchesAndTheDatabaseNeverWaitsForTheNext(int shards) {
+    Wards wards = calm(1, shards);
+    wards.run("before", 100);
+    wards.awaitAllDelivered(10_000);
+    buildBacklog(wards, 100, 500);
+    wards.table.batches.clear();
+    wards.table.leastMillis = 200;
+    wards.awaitAllDelivered(60_000);
+
+    assertThat(wards.table.conflicts).isZero();
+    assertThat(wards.table.batches).anyMatch(it -> it.writes() == 16_000);
+    assertThat(wards.table.batches)
+        .filteredOn(it -> it.writes() >= 8_000)
+        .allMatch(it -> it.idleMillis() <= 5);
+  }
+
+  @Test
+  void aValidHistoryKeepsItsOrderAmongManyShardsThoughCallsAreLost() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Wards wards = new Wards(seed, 8, 0);
+      wards.world.lossPercent = 1;
+      wards.table.leastMillis = 50;
+      IntStream.range(0, 10).forEach(ward -> wards.run("w" + ward + "-", 500));
+      wards.world.within(3_000, wards.world::electSomewhere);
+      wards.world.within(3_000, wards.world::splitSomewhere);
+      wards.awaitAllDelivered(120_000);
+      assertThat(wards.table.conflicts).as("seed %d", seed).isZero();
+    }
+  }
+
+  @Test
+  void onlyAnOrderedDatabaseHasAnIndexAndABacklogFromBeforeGetsOne() {
+    Wards wards = calm(1, 2);
+    wards.table.tied = false;
+    buildBacklog(wards, 20, 300);
+    assertThat(wards.world.rows(Table.BACKLOG)).isEqualTo(2 * 6_000);
+    assertThat(wards.world.rows(Table.BACKLOG_TIMES)).isZero();
+
+    wards.table.tied = true;
+    wards.passUntil(5_000, () -> wards.world.rows(Table.BACKLOG_TIMES) > 0);
+    wards.world.electSomewhere();
+    wards.awaitAllDelivered(30_000);
+    assertThat(wards.table.conflicts).isZero();
+    wards.world.pass(1_000);
+    assertThat(wards.world.rows(Table.BACKLOG_TIMES)).isZero();
+
+    buildBacklog(wards, 1, 100);
+    assertThat(wards.world.rows(Table.BACKLOG_TIMES)).isEqualTo(2 * 100);
+    wards.table.tied = false;
+    wards.awaitAllDelivered(30_000);
+    buildBacklog(wards, 2, 100);
+    assertThat(wards.world.rows(Table.BACKLOG_TIMES)).isZero();
+  }
+
+  /** It leaves the database up, and no time has passed since. */
+  private static void buildBacklog(Wards wards, int clerks, int steps) {
+    wards.table.down = true;
+    int known = wards.places.size();
+    IntStream.range(0, clerks).forEach(ward -> wards.run(known + "w" + ward + "-", steps));
+    wards.awaitClerks();
+    wards.world.pass(3_000);
+    wards.table.down = false;
+  }
+
+  private static Wards calm(int seed, int shards) {
+    Wards wards = new Wards(seed, shards, 0);
+    wards.table.slowPercent = 0;
+    wards.world.strayPercent = 0;
+    return wards;
+  }
+}
