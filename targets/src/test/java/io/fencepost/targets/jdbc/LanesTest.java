@@ -146,7 +146,7 @@ class LanesTest extends OnEachServer {
     String number = server.either("currval('audit_n_seq')", "(SELECT max(n) FROM audit)");
     Target target =
         connect(
-            "{independent_entities: true, %s, events: {order: \"INSERT INTO orders (id, token) VALUES (:entity, %s)\"}}"
+            "{independent_entities: true, independent_keys: [one_a_bed, born_to], %s, events: {order: \"INSERT INTO orders (id, token) VALUES (:entity, %s)\"}}"
                 .formatted(forParts(Way.COLUMNS), number));
     List<Write> batch =
         IntStream.range(0, 9)
@@ -266,7 +266,7 @@ class LanesTest extends OnEachServer {
         """
         CREATE TABLE stays (id varchar(9) PRIMARY KEY, bed int, mother varchar(9), pulse int,
         CONSTRAINT one_a_bed UNIQUE (bed), CONSTRAINT born_to FOREIGN KEY (mother) REFERENCES stays (id))""",
-        "CREATE TABLE audit (n SERIAL, id varchar(9), what text)",
+        "CREATE TABLE audit (n SERIAL, id varchar(9), bed int, what text)",
         "CREATE TABLE orders (n SERIAL, id varchar(9), token bigint, pulse int)",
         "CREATE TABLE stock (given text)",
         "INSERT INTO stock VALUES ('')");
@@ -274,7 +274,7 @@ class LanesTest extends OnEachServer {
     target.createTables().join();
     addTrigger(
         "stays",
-        "INSERT INTO audit (id, what) VALUES (NEW.id, concat_ws(' ', NEW.bed, NEW.mother, NEW.pulse, (SELECT token FROM fencepost_fence WHERE entity = NEW.id)))");
+        "INSERT INTO audit (id, bed, what) VALUES (NEW.id, coalesce(NEW.bed, -1), concat_ws(' ', NEW.bed, NEW.mother, NEW.pulse, (SELECT token FROM fencepost_fence WHERE entity = NEW.id)))");
     return target;
   }
 
@@ -303,6 +303,10 @@ class LanesTest extends OnEachServer {
             "SELECT concat_ws(' ', id, 'had', what) FROM audit ORDER BY id, n",
             "SELECT concat_ws(' ', id, 'ordered', token, pulse) FROM orders ORDER BY id, n",
             "SELECT given FROM stock",
+            """
+            SELECT concat_ws(' ', id, 'moved to', bed) FROM (
+              SELECT a.*, lag(bed) OVER (PARTITION BY id ORDER BY n) AS earlier FROM audit a) AS moves
+            WHERE bed <> earlier ORDER BY n""",
             "SELECT concat_ws(' ', entity, token, applied) FROM fencepost_fence ORDER BY 1")
         .flatMap(sql -> server.query(sql).stream())
         .toList();
