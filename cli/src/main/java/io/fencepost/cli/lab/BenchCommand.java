@@ -272,8 +272,10 @@ final class BenchCommand implements Callable<Integer> {
       throw misuse("a peer takes no events");
     }
     if (findRate
-        && workload.databases().stream().anyMatch(it -> it.writing() == Workload.Writing.COLUMNS)) {
-      throw misuse("--find-rate cannot measure the lag of a mapped table");
+        && workload.databases().stream()
+            .anyMatch(
+                it -> it.writing() == Workload.Writing.COLUMNS || it.writing().isDepartment())) {
+      throw misuse("--find-rate cannot measure the lag of a mapped table or a department's schema");
     }
   }
 

@@ -24,6 +24,7 @@ public final class Postgres implements Engine {
       max_connections = 500
       max_wal_size = 8GB
       checkpoint_timeout = 15min
+      track_commit_timestamp = on
       """;
 
   /** A superuser can run programs on the server, so only the database's owner needs no password. */

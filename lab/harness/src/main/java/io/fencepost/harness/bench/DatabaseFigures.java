@@ -53,6 +53,9 @@ final class DatabaseFigures {
         lags.all.millisAt(99),
         lags.fresh.millisAt(50),
         lags.fresh.millisAt(99),
+        lags.untied.millisAt(50),
+        lags.untied.millisAt(99),
+        timedWritesPerSecond(),
         peakPending,
         catchUpSeconds,
         catchUps.stream()
@@ -60,6 +63,11 @@ final class DatabaseFigures {
             .min(Long::compare)
             .orElse(null),
         windows(lags));
+  }
+
+  private long timedWritesPerSecond() {
+    long writes = backlog.appliedBetween(recording.zeroMicros(), recording.endMicros());
+    return Math.round(writes / recording.workload().durationSeconds());
   }
 
   /** From its first write after its return, since until then it may be recovering. */

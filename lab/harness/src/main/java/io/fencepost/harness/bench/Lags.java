@@ -11,12 +11,16 @@ final class Lags {
   record CatchUp(long fromMicros, long untilMicros) {}
 
   /** What one share of the entities adds. */
-  record Sums(Waits.Packed all, Waits.Packed fresh, List<Waits.Packed> bySecond) {}
+  record Sums(
+      Waits.Packed all, Waits.Packed fresh, Waits.Packed untied, List<Waits.Packed> bySecond) {}
 
   final Waits all = new Waits();
 
   /** Of the writes acknowledged during a catch-up. */
   final Waits fresh = new Waits();
+
+  /** Of those fresh writes that {@link Applied#isUntied}. */
+  final Waits untied = new Waits();
 
   private final List<Waits> bySecond = new ArrayList<>();
   private final long zeroMicros;
@@ -39,6 +43,9 @@ final class Lags {
       if (catchUp.fromMicros() <= acknowledgedMicros
           && acknowledgedMicros < catchUp.untilMicros()) {
         fresh.add(lagMicros);
+        if (write.isUntied()) {
+          untied.add(lagMicros);
+        }
         return;
       }
     }
@@ -47,11 +54,16 @@ final class Lags {
   void add(Sums share) {
     all.add(share.all());
     fresh.add(share.fresh());
+    untied.add(share.untied());
     Waits.addWindows(bySecond, share.bySecond());
   }
 
   Sums sums() {
-    return new Sums(all.packed(), fresh.packed(), bySecond.stream().map(Waits::packed).toList());
+    return new Sums(
+        all.packed(),
+        fresh.packed(),
+        untied.packed(),
+        bySecond.stream().map(Waits::packed).toList());
   }
 
   @Nullable Double p99MillisIn(int second) {

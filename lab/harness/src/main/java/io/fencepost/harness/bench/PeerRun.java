@@ -115,6 +115,7 @@ final class PeerRun implements AutoCloseable {
         figures.judgeFailures(verdict),
         figures.streams(effort.stolen()),
         Map.of(),
+        /* plainJdbc= */ Map.of(),
         List.of(),
         /* growth= */ null,
         new Report.Nodes(

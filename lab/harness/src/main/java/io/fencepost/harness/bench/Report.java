@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * case, are the JSON report's. A figure is null if there was nothing to measure.
  *
  * @param peer the other system that ran the workload, if it was not Fencepost
+ * @param plainJdbc for each department's schema, rows a second by the number of connections
  */
 public record Report(
     String workload,
@@ -27,6 +28,7 @@ public record Report(
     Verdict verdict,
     Map<String, Stream> streams,
     Map<String, Database> databases,
+    Map<String, Map<Integer, Long>> plainJdbc,
     List<Fault> faults,
     @Nullable Growth growth,
     Nodes nodes,
@@ -84,6 +86,9 @@ public record Report(
       @Nullable Double lagP99Ms,
       @Nullable Double freshP50Ms,
       @Nullable Double freshP99Ms,
+      @Nullable Double untiedP50Ms,
+      @Nullable Double untiedP99Ms,
+      long perSecond,
       long peakPending,
       @Nullable Double catchUpS,
       @Nullable Long catchUpPerSecond,

@@ -1,9 +1,11 @@
 package io.fencepost.harness.bench;
 
+import io.fencepost.harness.Words;
 import io.fencepost.harness.rate.RateSearch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -122,13 +124,16 @@ public final class ReportTable {
     rows.add(
         row(
             "database (lag in ms)",
+            "a second",
             "p50",
             "p99",
             "peak pending",
             "catch-up s",
             "catch-up/s",
             "fresh p50",
-            "fresh p99"));
+            "fresh p99",
+            "untied p50",
+            "untied p99"));
     report
         .databases()
         .forEach(
@@ -136,14 +141,30 @@ public final class ReportTable {
                 rows.add(
                     row(
                         name,
+                        database.perSecond(),
                         database.lagP50Ms(),
                         database.lagP99Ms(),
                         database.peakPending(),
                         database.catchUpS(),
                         database.catchUpPerSecond(),
                         database.freshP50Ms(),
-                        database.freshP99Ms())));
-    return table(rows);
+                        database.freshP99Ms(),
+                        database.untiedP50Ms(),
+                        database.untiedP99Ms())));
+    StringBuilder text = new StringBuilder(table(rows));
+    report
+        .plainJdbc()
+        .forEach(
+            (name, rates) ->
+                text.append(
+                    "\nPlain JDBC into %s, rows a second: %s".formatted(name, plain(rates))));
+    return text.toString();
+  }
+
+  private static String plain(Map<Integer, Long> ratesByConnections) {
+    return ratesByConnections.entrySet().stream()
+        .map(it -> "%,d on %s".formatted(it.getValue(), Words.count(it.getKey(), "connection")))
+        .collect(Collectors.joining(", "));
   }
 
   private static String faults(Report report) {

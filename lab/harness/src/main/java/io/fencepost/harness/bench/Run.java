@@ -17,11 +17,13 @@ import io.fencepost.harness.fault.Machine.Halt;
 import io.fencepost.harness.fault.Timeline;
 import io.fencepost.harness.rate.RateSearch;
 import io.fencepost.harness.traffic.StatusWatch;
+import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.TrafficStream;
 import io.fencepost.harness.workload.Workload;
 import io.fencepost.protocol.Charter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -174,6 +176,7 @@ final class Run implements AutoCloseable {
         withHalts(checked.verdict()),
         figures.streams(stolen),
         checked.databases(),
+        drained ? plainJdbc(workload) : Map.of(),
         figures.faults(),
         grown.map(charter -> cluster.growth().report(charter, round.zeroMicros())).orElse(null),
         nodes(figures.completed()),
@@ -193,6 +196,21 @@ final class Run implements AutoCloseable {
   public void close() {
     status.close();
     usage.close();
+  }
+
+  private Map<String, Map<Integer, Long>> plainJdbc(Workload workload) {
+    Draws draws = new Draws(workload);
+    Map<String, Map<Integer, Long>> rates = new LinkedHashMap<>();
+    for (Crew.Store store : cluster.stores()) {
+      int database = workload.databaseNames().indexOf(store.database());
+      if (draws.writingOf(database).isDepartment()) {
+        progress.begin("Timing plain JDBC into " + store.database());
+        rates.put(
+            store.database(),
+            PlainJdbc.measure(store.address(), draws, database, workload.durationSeconds()));
+      }
+    }
+    return rates;
   }
 
   /** The others serve on without a node, so no caller need notice that it is gone. */

@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.fencepost.harness.cluster.Polling;
 import io.fencepost.harness.workload.Workload.Writing;
 import io.fencepost.protocol.AppliedWrite;
 import io.fencepost.protocol.Database;
@@ -22,10 +21,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -39,13 +35,6 @@ public final class AuditTable implements Ledger {
   public static final String NOT_OF_WORKLOAD = "probe/";
 
   public static final String IS_OF_WORKLOAD = "entity NOT LIKE '" + NOT_OF_WORKLOAD + "%'";
-
-  private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(3);
-  private static final int ROWS_FETCHED_AT_ONCE = 1_000;
-
-  private interface RowVisitor {
-    void visit(ResultSet row) throws SQLException;
-  }
 
   private final String url;
 
@@ -66,7 +55,7 @@ public final class AuditTable implements Ledger {
   /** Makes a department's own table with its history, before any cluster has the database. */
   public static void installOwn(String url, Writing writing) {
     String script =
-        "%s-%s.sql".formatted(nameOf(writing), isPostgres(url) ? "postgres" : "mariadb");
+        "%s-%s.sql".formatted(writing.label(), isPostgres(url) ? "postgres" : "mariadb");
     runScript(url, Resources.getResource(AuditTable.class, script));
   }
 
@@ -75,25 +64,26 @@ public final class AuditTable implements Ledger {
    * declare that the audit of {@link #install} ties no entities, although it reads their table.
    */
   public static URL optionsFor(Writing writing) {
-    return Resources.getResource(AuditTable.class, nameOf(writing) + ".json");
-  }
-
-  private static String nameOf(Writing writing) {
-    return writing.name().toLowerCase(Locale.ROOT);
+    return Resources.getResource(AuditTable.class, writing.label() + ".json");
   }
 
   /** Its statements have an empty line between them. */
   public static void runScript(String url, URL script) {
+    try {
+      execute(url, Splitter.on("\n\n").splitToList(Resources.toString(script, UTF_8)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void execute(String url, List<String> statements) {
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
-      String text = Resources.toString(script, UTF_8);
-      for (String sql : Splitter.on("\n\n").split(text)) {
+      for (String sql : statements) {
         statement.execute(sql);
       }
     } catch (SQLException e) {
       throw new IllegalStateException("Cannot audit " + url + ": " + e.getMessage(), e);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 
@@ -104,37 +94,40 @@ public final class AuditTable implements Ledger {
   @Override
   public long position() {
     AtomicLong last = new AtomicLong();
-    query("SELECT max(place) FROM fencepost_audit", row -> last.set(row.getLong(1)));
+    SqlRows.forEach(
+        url, "SELECT max(place) FROM fencepost_audit", row -> row.getLong(1), last::set);
     return last.get();
   }
 
   @Override
   public void history(long afterPosition, Consumer<AppliedWrite> visitor) {
-    query(
+    SqlRows.forEach(
+        url,
         "SELECT entity, token, value, previous, applied_micros FROM fencepost_audit"
             + (" WHERE place > " + afterPosition + " AND " + IS_OF_WORKLOAD + " ORDER BY place"),
         row ->
-            visitor.accept(
-                AppliedWrite.newBuilder()
-                    .setEntityBytes(bytes(row, 1))
-                    .setToken(row.getLong(2))
-                    .setValueHash(RunningHash.ofValue(bytes(row, 3)))
-                    .setPrevious(row.getLong(4))
-                    .setAppliedAtMicros(row.getLong(5))
-                    .build()));
+            AppliedWrite.newBuilder()
+                .setEntityBytes(bytes(row, 1))
+                .setToken(row.getLong(2))
+                .setValueHash(RunningHash.ofValue(bytes(row, 3)))
+                .setPrevious(row.getLong(4))
+                .setAppliedAtMicros(row.getLong(5))
+                .build(),
+        visitor);
   }
 
   @Override
   public void scan(Consumer<StoredEntity> visitor) {
-    query(
+    SqlRows.forEach(
+        url,
         "SELECT entity, token, value FROM fencepost_audited_rows WHERE " + IS_OF_WORKLOAD,
         row ->
-            visitor.accept(
-                StoredEntity.newBuilder()
-                    .setEntityBytes(bytes(row, 1))
-                    .setToken(row.getLong(2))
-                    .setValue(bytes(row, 3))
-                    .build()));
+            StoredEntity.newBuilder()
+                .setEntityBytes(bytes(row, 1))
+                .setToken(row.getLong(2))
+                .setValue(bytes(row, 3))
+                .build(),
+        visitor);
   }
 
   @Override
@@ -144,34 +137,6 @@ public final class AuditTable implements Ledger {
 
   @Override
   public void close() {}
-
-  private void query(String sql, RowVisitor visitor) {
-    try (Connection connection = connectOnceRecovered();
-        Statement statement = connection.createStatement()) {
-      connection.setAutoCommit(false); // Otherwise PostgreSQL's driver fetches every row first.
-      statement.setFetchSize(ROWS_FETCHED_AT_ONCE);
-      ResultSet rows = statement.executeQuery(sql);
-      while (rows.next()) {
-        visitor.visit(rows);
-      }
-    } catch (SQLException e) {
-      throw new IllegalStateException(
-          "Cannot read %s, so there is no verdict: %s".formatted(url, e.getMessage()), e);
-    }
-  }
-
-  private Connection connectOnceRecovered() throws SQLException {
-    Optional<Connection> connection = Polling.first(RECOVERY_LIMIT, this::tryConnect);
-    return connection.isPresent() ? connection.get() : DriverManager.getConnection(url);
-  }
-
-  private Optional<Connection> tryConnect() {
-    try {
-      return Optional.of(DriverManager.getConnection(url));
-    } catch (SQLException notYet) {
-      return Optional.empty();
-    }
-  }
 
   private static ByteString bytes(ResultSet row, int column) throws SQLException {
     byte[] bytes = row.getBytes(column);

@@ -102,7 +102,8 @@ public final class Checker {
         writes.add(new Write(operation, draws));
       }
     }
-    new DeliveryCheck(entity, databases, findings).run(writes, applied, held);
+    new DeliveryCheck(entity, databases, draws.databaseWithBeds(), findings)
+        .run(writes, applied, held);
     Chain chain = new Chain(writes);
     new ViewCheck(entity, chain, circumstances.skewMicros(), findings).run(operations);
     new TokenCheck(entity, circumstances.skewMicros(), findings).run(operations, writes);

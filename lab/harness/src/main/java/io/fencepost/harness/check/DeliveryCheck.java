@@ -3,6 +3,7 @@ package io.fencepost.harness.check;
 import io.fencepost.harness.check.Operation.Outcome;
 import io.fencepost.harness.check.StoreContents.Applied;
 import io.fencepost.harness.check.StoreContents.Held;
+import io.fencepost.harness.workload.Stay;
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -23,8 +24,12 @@ final class DeliveryCheck {
   private final Long2ObjectMap<Write> writesByPart = new Long2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Held> expected = new Int2ObjectArrayMap<>();
   private final Int2LongMap lastTokenTold = new Int2LongArrayMap();
+  private final int databaseWithBeds;
+  private Stay lastStay = Stay.NOWHERE;
+  private long lastTiedMicros;
 
-  DeliveryCheck(int entity, List<String> databases, Findings findings) {
+  DeliveryCheck(int entity, List<String> databases, int databaseWithBeds, Findings findings) {
+    this.databaseWithBeds = databaseWithBeds;
     this.entity = entity;
     this.databases = databases;
     this.findings = findings;
@@ -75,7 +80,7 @@ final class DeliveryCheck {
   private void match(Applied entry, @Nullable Write write) {
     int database = entry.database();
     if (write == null) {
-      report(Rule.NEVER_SENT, database, "applied bytes that nobody sent it", entry);
+      report(Rule.NEVER_SENT, database, "applied a part or events that nobody sent it", entry);
       return;
     }
     int target = write.indexOf(database);
@@ -85,6 +90,9 @@ final class DeliveryCheck {
     }
     write.appliedMicros[target] = entry.appliedMicros();
     entry.recordAcknowledged(write.acknowledgedMicros());
+    if (database == databaseWithBeds) {
+      noteTie(entry, write.operation.stay());
+    }
     if (entry.token() == Ledger.NO_TOKEN) {
       return;
     }
@@ -92,6 +100,15 @@ final class DeliveryCheck {
       write.token = entry.token();
     } else if (write.token != entry.token()) {
       report(Rule.WRONG_TOKEN, database, "applied a write under another token", write, entry);
+    }
+  }
+
+  private void noteTie(Applied entry, Stay stay) {
+    if (!stay.equals(lastStay)) {
+      lastStay = stay;
+      lastTiedMicros = entry.appliedMicros();
+    } else if (lastTiedMicros <= entry.acknowledgedMicros()) {
+      entry.recordUntied();
     }
   }
 

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
 /**
- * What clients sent and got back, at 88 bytes an {@link Operation}. Any thread may record; reading
+ * What clients sent and got back, at 96 bytes an {@link Operation}. Any thread may record; reading
  * is for when the traffic has ended.
  */
 public final class History {

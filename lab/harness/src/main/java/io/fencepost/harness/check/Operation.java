@@ -1,6 +1,7 @@
 package io.fencepost.harness.check;
 
 import io.fencepost.harness.workload.Draws.Conduct;
+import io.fencepost.harness.workload.Stay;
 import io.fencepost.harness.workload.TrafficStream.Op;
 import io.fencepost.protocol.Code;
 import java.lang.invoke.VarHandle;
@@ -18,7 +19,7 @@ import java.util.function.LongUnaryOperator;
  * process is killed.
  */
 public final class Operation {
-  static final int BYTES = 88;
+  static final int BYTES = 96;
 
   private static final int ID = 0;
   private static final int DUE = 8;
@@ -36,6 +37,8 @@ public final class Operation {
   private static final int CONDUCT = 85;
   private static final int OUTCOME = 86;
   private static final int CODE = 87;
+  private static final int BED = 88;
+  private static final int MOTHER = 92;
 
   /** Shares the conduct's byte. */
   private static final int PREVIEW_BIT = 0x40;
@@ -104,6 +107,17 @@ public final class Operation {
 
   public void recordToken(long token) {
     chunk.putLong(offset + TOKEN, token);
+  }
+
+  /** Must come before {@link #recordSent}. A row that has none holds zeros. */
+  public void recordStay(Stay stay) {
+    chunk.putInt(offset + BED, stay.bed() - Stay.NONE);
+    chunk.putInt(offset + MOTHER, stay.mother() - Stay.NONE);
+  }
+
+  public Stay stay() {
+    return new Stay(
+        chunk.getInt(offset + BED) + Stay.NONE, chunk.getInt(offset + MOTHER) + Stay.NONE);
   }
 
   /** Must come before the write is handed to the client. */

@@ -42,8 +42,23 @@ public final class StoreContents {
     private static final int ACKNOWLEDGED = 40;
     private static final int BYTES = 48;
 
+    /** Shares the database's four bytes. */
+    private static final int UNTIED_BIT = 1 << 30;
+
     public int database() {
-      return chunk.getInt(offset + DATABASE);
+      return chunk.getInt(offset + DATABASE) & ~UNTIED_BIT;
+    }
+
+    /**
+     * Whether it went to the database with beds, changed no bed or mother, and was acknowledged
+     * when all such changes of its entity had been applied. The checker fills this in.
+     */
+    public boolean isUntied() {
+      return (chunk.getInt(offset + DATABASE) & UNTIED_BIT) != 0;
+    }
+
+    void recordUntied() {
+      chunk.putInt(offset + DATABASE, database() | UNTIED_BIT);
     }
 
     public long appliedMicros() {
@@ -242,7 +257,10 @@ public final class StoreContents {
 
   private void read(Source source, boolean withHeld) {
     int database = source.database();
-    try (Ledger store = Ledger.at(source.address())) {
+    try (Ledger store =
+        draws.writingOf(database).isDepartment()
+            ? new DepartmentLedger(source.address(), draws, database)
+            : Ledger.at(source.address())) {
       store.history(
           source.afterPosition(),
           write -> add(database, write, source.toNear().applyAsLong(write.getAppliedAtMicros())));

@@ -29,7 +29,12 @@ final class Write {
     this.appliedMicros = new long[targets.length];
     for (int i = 0; i < targets.length; i++) {
       byte[] part =
-          draws.part(operation.id(), operation.run(), operation.versionShown(), targets[i]);
+          draws.part(
+              operation.id(),
+              operation.run(),
+              operation.versionShown(),
+              targets[i],
+              operation.stay());
       valueHashes[i] = RunningHash.ofValue(UnsafeByteOperations.unsafeWrap(part));
       long eventsHash = 0;
       for (byte[] event : draws.events(operation.id(), operation.run(), targets, targets[i])) {

@@ -6,7 +6,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs a blocking task on a thread of its own, which does not keep the process alive. */
-final class Background {
+public final class Background {
   interface Task<S, T> {
     T doOn(S subject) throws IOException, InterruptedException;
   }
@@ -27,7 +27,7 @@ final class Background {
     return results.stream().map(CompletableFuture::join).toList();
   }
 
-  static <T> CompletableFuture<T> call(Callable<T> task) {
+  public static <T> CompletableFuture<T> call(Callable<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
     Runnable run =
         () -> {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.net.HostAndPort;
 import com.sun.management.OperatingSystemMXBean;
 import io.fencepost.harness.check.AuditTable;
+import io.fencepost.harness.check.DepartmentSchema;
 import io.fencepost.harness.check.Evidence;
 import io.fencepost.harness.check.History;
 import io.fencepost.harness.check.HistoryClock;
@@ -82,7 +83,14 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
     List<String> readyMade = new ArrayList<>();
     for (Workload.Database database : workload.databases()) {
       Writing writing = database.writing();
-      if (writing != Writing.PARTS) {
+      if (writing.isDepartment()) {
+        int number = workload.databases().indexOf(database);
+        spec.ownTables(
+            database.name(),
+            new ClusterSpec.OwnTables(
+                url -> DepartmentSchema.install(url, number, writing),
+                DepartmentSchema.saveOptions(workload, number, folder)));
+      } else if (writing != Writing.PARTS) {
         spec.ownTables(
             database.name(),
             new ClusterSpec.OwnTables(

@@ -40,7 +40,16 @@ final class Caller {
 
   /** What all the callers of a run use. */
   record Shared(
-      Draws draws, List<String> databases, History history, ScheduledExecutorService timer) {}
+      Draws draws,
+      List<String> databases,
+      History history,
+      ScheduledExecutorService timer,
+      Beds beds) {
+    /** For callers that write nothing. */
+    Shared(Draws draws, List<String> databases, History history, ScheduledExecutorService timer) {
+      this(draws, databases, history, timer, new Beds());
+    }
+  }
 
   /** A function's own exception, which tells its caller of the record. */
   private static final class Declined extends RuntimeException {
@@ -56,6 +65,7 @@ final class Caller {
   private final Call call;
   private final Consumer<Operation> whenEnded;
   private volatile Operation latestRun;
+  private volatile Beds.@Nullable Move move;
 
   Caller(Shared shared, Call call, Consumer<Operation> whenEnded) {
     this.shared = shared;
@@ -164,7 +174,8 @@ final class Caller {
     Change.Parts change = Change.none();
     int[] targets = shared.draws().targets(call.id(), call.entity());
     for (int database : targets) {
-      byte[] part = shared.draws().part(call.id(), run.run(), run.versionShown(), database);
+      byte[] part =
+          shared.draws().part(call.id(), run.run(), run.versionShown(), database, run.stay());
       change = change.put(shared.databases().get(database), part);
       for (byte[] event : shared.draws().events(call.id(), run.run(), targets, database)) {
         change =
@@ -186,11 +197,13 @@ final class Caller {
       run.recordPreview();
     }
     run.recordShown(record.version(), RecordDigest.of(record, shared.databases()), nowMicros);
+    move = shared.beds().plan(shared, run, record);
   }
 
   private void saved(Result result) {
     if (result.changed()) {
       latestRun.recordToken(result.version());
+      shared.beds().acknowledged(move);
     } else {
       latestRun.recordTold(result.version());
     }

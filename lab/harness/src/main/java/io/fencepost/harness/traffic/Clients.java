@@ -33,6 +33,7 @@ final class Clients implements Callers {
   private static final int OTHER_FILES = 500;
 
   private final Int2ObjectMap<Fencepost> byNumber = new Int2ObjectOpenHashMap<>();
+  private final Beds beds = new Beds();
   private final ScheduledExecutorService timer;
 
   Clients(String endpoints, int count, Share share, ScheduledExecutorService timer) {
@@ -49,7 +50,8 @@ final class Clients implements Callers {
 
   @Override
   public Starter starter(Workload workload, History history, long zeroMicros) {
-    var shared = new Caller.Shared(new Draws(workload), workload.databaseNames(), history, timer);
+    var shared =
+        new Caller.Shared(new Draws(workload), workload.databaseNames(), history, timer, beds);
     List<Options> optionsByStream = workload.traffic().stream().map(Clients::options).toList();
     return (call, whenEnded) -> {
       Caller caller = new Caller(shared, call, whenEnded);

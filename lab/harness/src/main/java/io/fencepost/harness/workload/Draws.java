@@ -1,6 +1,8 @@
 package io.fencepost.harness.workload;
 
+import com.google.common.primitives.Ints;
 import io.fencepost.harness.workload.TrafficStream.Op;
+import io.fencepost.harness.workload.Workload.Writing;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -37,10 +39,19 @@ public final class Draws {
   private final Workload workload;
   private final double[] weights;
   private final List<Zipf> ranks;
+  private final Writing[] writings;
+  private final int databaseWithBeds;
 
   public Draws(Workload workload) {
     this.workload = workload;
     this.weights = workload.databases().stream().mapToDouble(Workload.Database::weight).toArray();
+    this.writings =
+        workload.databases().stream().map(Workload.Database::writing).toArray(Writing[]::new);
+    this.databaseWithBeds =
+        IntStream.range(0, writings.length)
+            .filter(at -> writings[at].hasBeds())
+            .findAny()
+            .orElse(-1);
     this.ranks =
         workload.traffic().stream()
             .map(TrafficStream::keys)
@@ -64,6 +75,26 @@ public final class Draws {
     } catch (NumberFormatException e) {
       return -1;
     }
+  }
+
+  public int entities() {
+    return workload.entities();
+  }
+
+  public Writing writingOf(int database) {
+    return writings[database];
+  }
+
+  /** The one database whose parts have a {@link Stay}, or -1. */
+  public int databaseWithBeds() {
+    return databaseWithBeds;
+  }
+
+  /** Whether anything can be drawn for this id, which may come from a damaged database. */
+  public boolean mayHaveDrawn(long id) {
+    int stream = WriteIds.stream(id);
+    return stream == WriteIds.PRELOAD
+        || (stream < ranks.size() && workload.traffic().get(stream).op() != Op.READ);
   }
 
   public int rank(long id) {
@@ -111,7 +142,18 @@ public final class Draws {
     for (int i = 0; i < targets.length; i++) {
       targets[i] = homes[targets[i]];
     }
-    return targets;
+    return WriteIds.stream(id) == WriteIds.PRELOAD ? withDepartments(targets, homes) : targets;
+  }
+
+  /** So that the traffic finds a department's table full, and inserts nothing. */
+  private int[] withDepartments(int[] targets, int[] homes) {
+    int[] all = targets;
+    for (int home : homes) {
+      if (writings[home].isDepartment() && !Ints.contains(all, home)) {
+        all = Ints.concat(all, new int[] {home});
+      }
+    }
+    return all;
   }
 
   /**
@@ -119,17 +161,44 @@ public final class Draws {
    *
    * @param run counts from 0 the times that the client called the update's function
    * @param versionRead 0 for a patch
+   * @param stay counts only in the database with beds
    */
-  public byte[] part(long id, int run, long versionRead, int database) {
-    SplittableRandom random = Seeds.PAYLOAD.random(workload.seed(), Seeds.mix(id) + database);
+  public byte[] part(long id, int run, long versionRead, int database, Stay stay) {
+    if (writings[database].isDepartment()) {
+      return chart(id, run, database, writings[database].hasBeds() ? stay : Stay.NOWHERE).bytes();
+    }
+    SplittableRandom random = forPayload(id, database);
     return Payload.of(id, run, versionRead, shapeOf(id).bytes().drawWhole(random), random);
   }
 
+  /** For a write that has no stay. */
+  public byte[] part(long id, int run, long versionRead, int database) {
+    return part(id, run, versionRead, database, Stay.NOWHERE);
+  }
+
+  public Chart chart(long id, int run, int database, Stay stay) {
+    SplittableRandom random = forPayload(id, database);
+    return Chart.draw(id, run, stay, shapeOf(id).bytes().drawWhole(random), random);
+  }
+
+  /** Decides whether an update moves its patient, or names a mother. */
+  public SplittableRandom forStay(long id) {
+    return Seeds.STAY.random(workload.seed(), id);
+  }
+
+  private SplittableRandom forPayload(long id, int database) {
+    return Seeds.PAYLOAD.random(workload.seed(), Seeds.mix(id) + database);
+  }
+
   /**
-   * The events that a write gives one database. They all go to the first stand-in among its
-   * targets.
+   * The events that a write gives one database. A schema with orders gets one. Those of the stream
+   * all go to the first stand-in among its targets.
    */
   public List<byte[]> events(long id, int run, int[] targets, int database) {
+    if (writings[database].sendsOrders()) {
+      return List.of(
+          Chart.order(id, run, Chart.drawDrug(Seeds.EVENTS.random(workload.seed(), id))));
+    }
     TrafficStream shape = shapeOf(id);
     if (shape.events().max() == 0 || database != firstStandIn(targets)) {
       return List.of();

@@ -91,6 +91,15 @@ final class Fields {
     return objects;
   }
 
+  /** An object whose keys are somebody else's to judge. */
+  JsonNode anyObject(String key) {
+    JsonNode value = required(key);
+    if (!value.isObject()) {
+      throw error(key, "must be a JSON object, not " + value);
+    }
+    return value;
+  }
+
   JsonNode array(String key) {
     JsonNode value = required(key);
     if (!value.isArray()) {

@@ -27,15 +27,25 @@ final class Payload {
             .getBytes(US_ASCII);
     int dataEnd = head.length + Math.min(dataBytes, MAX_DATA_BYTES);
     byte[] part = Arrays.copyOf(head, dataEnd + 2);
-    for (int at = head.length; at < dataEnd; ) {
-      long bits = random.nextLong();
-      for (int end = Math.min(dataEnd, at + LETTERS_PER_DRAW); at < end; at++) {
-        part[at] = ALPHABET[(int) bits & (ALPHABET.length - 1)];
-        bits >>>= BITS_PER_LETTER;
-      }
-    }
+    fill(part, head.length, dataEnd, random);
     part[dataEnd] = '"';
     part[dataEnd + 1] = '}';
     return part;
+  }
+
+  static String letters(int count, SplittableRandom random) {
+    byte[] letters = new byte[Math.min(count, MAX_DATA_BYTES)];
+    fill(letters, 0, letters.length, random);
+    return new String(letters, US_ASCII);
+  }
+
+  private static void fill(byte[] bytes, int from, int until, SplittableRandom random) {
+    for (int at = from; at < until; ) {
+      long bits = random.nextLong();
+      for (int end = Math.min(until, at + LETTERS_PER_DRAW); at < end; at++) {
+        bytes[at] = ALPHABET[(int) bits & (ALPHABET.length - 1)];
+        bits >>>= BITS_PER_LETTER;
+      }
+    }
   }
 }

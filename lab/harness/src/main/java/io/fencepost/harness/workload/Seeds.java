@@ -17,7 +17,8 @@ enum Seeds {
   CONDUCT,
   THINK,
   DECISION,
-  EVENTS;
+  EVENTS,
+  STAY;
 
   long derive(long seed, long subject) {
     return mix(mix(mix(seed) + ordinal()) + subject);

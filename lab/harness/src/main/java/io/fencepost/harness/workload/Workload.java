@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +31,53 @@ public record Workload(
     List<Fault> faults,
     Variants variants) {
 
-  /** One database, after an entry's {@code count} has been spelled out. A stand-in has no kind. */
+  /**
+   * One database, after an entry's {@code count} has been spelled out. A stand-in has no kind.
+   *
+   * @param options a JSON object, whose keys are added to the database's options
+   */
   public record Database(
-      String name, double weight, DatabaseServer.@Nullable Kind kind, Writing writing) {}
+      String name,
+      double weight,
+      DatabaseServer.@Nullable Kind kind,
+      Writing writing,
+      String options) {}
 
-  /** How a real database is written. */
+  /** How a real database is written. Those from {@code AUDITED} on are a department's schemas. */
   public enum Writing {
     PARTS,
     COLUMNS,
-    STATEMENT
+    STATEMENT,
+    AUDITED,
+    TIED,
+    ORDERS,
+    PROCEDURE,
+    WARD;
+
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Whether its parts are {@link Chart}s. */
+    public boolean isDepartment() {
+      return compareTo(AUDITED) >= 0;
+    }
+
+    public boolean hasBeds() {
+      return this == TIED || this == WARD;
+    }
+
+    public boolean hasAudit() {
+      return this == AUDITED || hasBeds();
+    }
+
+    public boolean sendsOrders() {
+      return this == ORDERS || this == WARD;
+    }
+
+    public boolean hasOrders() {
+      return this == PROCEDURE || sendsOrders();
+    }
   }
 
   public static final int USUAL_NODES = 3;

@@ -81,7 +81,7 @@ final class WorkloadParser {
   }
 
   private Workload workload() {
-    file.objects("databases", "name", "count", "weight", "kind", "write")
+    file.objects("databases", "name", "count", "weight", "kind", "write", "options")
         .forEach(this::addDatabases);
     file.objects("traffic", STREAM_KEYS).forEach(this::addStream);
     if (traffic.size() > WriteIds.MAX_STREAMS) {
@@ -121,7 +121,10 @@ final class WorkloadParser {
       if (hasDatabase(name)) {
         throw entry.error("name", "gives a second database named " + name);
       }
-      databases.add(new Database(name, weight, kind, writingOf(entry)));
+      if (writingOf(entry).hasBeds() && hasBeds()) {
+        throw entry.error("write", "may be tied or ward for only one database");
+      }
+      databases.add(new Database(name, weight, kind, writingOf(entry), optionsOf(entry)));
     }
   }
 
@@ -152,12 +155,28 @@ final class WorkloadParser {
     if (!entry.has("write")) {
       return Writing.PARTS;
     }
-    return switch (entry.text("write")) {
-      case "columns" -> Writing.COLUMNS;
-      case "statement" -> Writing.STATEMENT;
-      default ->
-          throw entry.error("write", "must be columns or statement, not " + entry.text("write"));
-    };
+    List<Writing> ways = Stream.of(Writing.values()).skip(1).toList();
+    String word = entry.text("write");
+    return ways.stream()
+        .filter(way -> way.label().equals(word))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                entry.error(
+                    "write",
+                    "must be one of %s, not %s"
+                        .formatted(ways.stream().map(Writing::label).toList(), word)));
+  }
+
+  private static String optionsOf(Fields entry) {
+    if (!writingOf(entry).isDepartment()) {
+      entry.forbid("needs a department's schema as its write", "options");
+    }
+    return entry.has("options") ? entry.anyObject("options").toString() : "{}";
+  }
+
+  private boolean hasBeds() {
+    return databases.stream().anyMatch(database -> database.writing().hasBeds());
   }
 
   private static DatabaseServer.Kind kindOf(Fields entry) {
@@ -185,6 +204,10 @@ final class WorkloadParser {
       throw stream.error("rate", "or writers or burst is needed, and only one of them");
     }
     Op op = op(stream);
+    if (op == Op.PATCH && hasBeds()) {
+      throw stream.error(
+          "op", "cannot be patch beside tied or ward, since it would not see the bed");
+    }
     Fields stall = stream.has("stall") ? stream.object("stall", "share", "seconds") : null;
     double stallShare = stall == null ? 0 : stall.number("share", 0, 1);
     double unchangedShare = stream.number("unchanged", 0, 1, 0);

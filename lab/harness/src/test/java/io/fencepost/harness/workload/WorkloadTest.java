@@ -72,6 +72,8 @@ class WorkloadTest {
           [10, 20]       | [10, 1048577]                   | traffic[0].bytes[1] must be
           [1, 2]         | [4, 5]                          | traffic[0].touches asks for more
           "weight": 3    | "weight": 3, "kind": "oracle"   | "oracle" is not postgres or mariadb
+          "weight": 3    | "weight": 3, "options": {}      | databases[0].options needs a department's schema
+          "weight": 1    | "weight": 1, "kind": "mariadb", "write": "ward" | for only one database
           "kill"         | "add_node"                      | "add_node" takes no "target"
           "kill"         | "explode"                       | explode
           database:lab-2 | database:lab                    | faults[0] names lab,
