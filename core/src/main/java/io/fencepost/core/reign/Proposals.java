@@ -208,7 +208,9 @@ final class Proposals implements ProgressLog, MarkLog {
       return Math.min(CLOCK_PATIENCE_NANOS, ports.nanoClock().getAsLong() + PROMPT_NANOS);
     }
     boolean gathering = waiting.size() == 1 && !waiting.getLast().hurried;
-    return gathering ? lastProposedNanos + gapNanos(latencyNanos()) : 0;
+    long gapNanos =
+        inFlight.isEmpty() ? gap.nanosFor(latencyNanos()) : gap.nanosBehindAnother(latencyNanos());
+    return gathering ? lastProposedNanos + gapNanos : 0;
   }
 
   /** Proposes what is due. Returns when more will be. */

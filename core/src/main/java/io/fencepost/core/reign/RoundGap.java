@@ -15,4 +15,9 @@ record RoundGap(long usualNanos) {
     long nanos = Math.max(0, roundNanos - usualNanos) / Proposals.MAX_ENTRIES_IN_FLIGHT;
     return Math.min(nanos, MOST_GAPS * usualNanos);
   }
+
+  /** One that is in flight shows that the shard is busy, so the next is likely to get company. */
+  long nanosBehindAnother(long roundNanos) {
+    return Math.max(usualNanos, nanosFor(roundNanos));
+  }
 }

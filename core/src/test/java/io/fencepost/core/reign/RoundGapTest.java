@@ -12,4 +12,11 @@ class RoundGapTest {
     assertThat(gap.nanosFor(4_500_000)).isEqualTo(1_000_000);
     assertThat(gap.nanosFor(1_000_000_000)).isEqualTo(2_000_000);
   }
+
+  @Test
+  void aRoundThatFollowsOneInFlightLeavesTheUsualGapAtLeast() {
+    RoundGap gap = new RoundGap(500_000);
+    assertThat(gap.nanosBehindAnother(400_000)).isEqualTo(500_000);
+    assertThat(gap.nanosBehindAnother(4_500_000)).isEqualTo(1_000_000);
+  }
 }
