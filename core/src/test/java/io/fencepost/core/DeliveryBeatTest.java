@@ -35,15 +35,33 @@ class DeliveryBeatTest {
 
   @Test
   void aBusyDatabaseGetsItsUpdatesOnTheBeat() {
-    int batches = 0;
-    for (int n = 0; n < 2_000; n++) {
-      int before = shard.delivered().size();
-      write("patient/" + n);
-      shard.sleepThrough(ofMillis(1));
-      batches += n >= 1_000 && shard.delivered().size() > before ? 1 : 0;
-    }
+    assertThat(batchesInASecondOf(1_000)).isEqualTo(10);
+  }
 
-    assertThat(batches).isEqualTo(10);
+  @Test
+  void aVeryBusyDatabaseGetsThemMoreOften() {
+    assertThat(batchesInASecondOf(6_000)).isEqualTo(50);
+  }
+
+  @Test
+  void aVeryBusyDatabaseThatAnswersSlowlyKeepsTheUsualBeat() {
+    shard.delayAnswers("records", ofMillis(150));
+
+    assertThat(batchesInASecondOf(6_000)).isEqualTo(10);
+  }
+
+  /** In the last of some seconds at that rate. */
+  private int batchesInASecondOf(int updates) {
+    int batches = 0;
+    for (int millis = 0, n = 0; millis < 5_000; millis += 10) {
+      int before = shard.delivered().size();
+      for (int i = 0; i < updates / 100; i++) {
+        write("patient/" + n++);
+      }
+      shard.pass(ofMillis(10));
+      batches += millis >= 4_000 && shard.delivered().size() > before ? 1 : 0;
+    }
+    return batches;
   }
 
   private void write(String entity) {

@@ -82,7 +82,7 @@ public final class Courier {
   private final Merger orderMerger;
   private final Merger conflictMerger;
   private final SplitTrimmer splitTrimmer;
-  private final Beat deliveries;
+  private final DeliveryBeat deliveries;
   private final Rate arrivals;
   private final Rate departures = new Rate(0);
   private final Multiset<Batch.Kind> inFlight = EnumMultiset.create(Batch.Kind.class);
@@ -148,7 +148,7 @@ public final class Courier {
     conflictMerger =
         new Merger(MergeCall.Stream.CONFLICTS, lender.apply(conflicts), queue, ports, periodNanos);
     splitTrimmer = new SplitTrimmer(queue, ports.fetchers(), log);
-    deliveries = Beat.ofDatabase(queue.database().getId(), periodNanos);
+    deliveries = new DeliveryBeat(queue.database().getId(), periodNanos);
     arrivals = new Rate(queue.line().end());
   }
 
@@ -386,12 +386,12 @@ public final class Courier {
       if (isQuiet()) {
         nextDeliveryNanos = nowNanos;
       } else if (wasEmpty) {
-        nextDeliveryNanos = next(deliveries);
+        nextDeliveryNanos = nextDelivery();
       }
       wasEmpty = false;
     }
     if (nowNanos >= nextDeliveryNanos && inFlight.size() < MAX_BATCHES_IN_FLIGHT) {
-      nextDeliveryNanos = next(deliveries);
+      nextDeliveryNanos = nextDelivery();
       chains.takeUpLine();
       sendIfUp();
     }
@@ -406,8 +406,16 @@ public final class Courier {
   }
 
   private boolean isQuiet() {
-    return arrivals.perSecond() < QUIET_WRITES_PER_SECOND
-        && ports.otherShards().writesPerSecondHere(queue.database()) < QUIET_WRITES_PER_SECOND;
+    return writesPerSecondHere() < QUIET_WRITES_PER_SECOND;
+  }
+
+  private long nextDelivery() {
+    return next(deliveries.at(writesPerSecondHere()));
+  }
+
+  private double writesPerSecondHere() {
+    return Math.max(
+        arrivals.perSecond(), ports.otherShards().writesPerSecondHere(queue.database()));
   }
 
   /**
@@ -554,6 +562,7 @@ public final class Courier {
       return;
     }
     latencyNanos = ports.nanoClock().getAsLong() - sentNanos;
+    deliveries.answeredAfter(latencyNanos);
     int newlyConfirmed = verdicts.judge(batch, answers);
     confirmed += newlyConfirmed;
     finish(batch);
