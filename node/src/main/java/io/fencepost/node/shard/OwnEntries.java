@@ -2,8 +2,10 @@ package io.fencepost.node.shard;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.wire.Messages;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
@@ -48,6 +50,22 @@ final class OwnEntries {
       }
     }
     return Messages.parseStored(LogEntry.parser(), CodedInputStream.newInstance(bytes));
+  }
+
+  /** It builds no message. True too of an entry that cannot be read. */
+  static boolean mayBeginReign(ByteBuffer bytes) {
+    CodedInputStream input = CodedInputStream.newInstance(bytes);
+    try {
+      for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+        if (WireFormat.getTagFieldNumber(tag) == LogEntry.BEGIN_REIGN_FIELD_NUMBER) {
+          return true;
+        }
+        input.skipField(tag);
+      }
+      return false;
+    } catch (IOException malformed) {
+      return true;
+    }
   }
 
   void forget() {
