@@ -1,5 +1,8 @@
 package io.fencepost.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.fencepost.cli.entity.RecordJson;
 import io.fencepost.protocol.Answer;
@@ -14,12 +17,16 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -68,6 +75,12 @@ final class StoreCommand {
               description = "Where it keeps its data. Created if need be.")
           Path data,
       @Option(
+              names = "--also",
+              paramLabel = "HOST:PORT=FOLDER",
+              description =
+                  "Serves a further store from this process, which costs less than one of its own.")
+          @Nullable Map<String, Path> also,
+      @Option(
               names = "--history",
               defaultValue = "full",
               paramLabel = "off|brief|full",
@@ -84,10 +97,18 @@ final class StoreCommand {
           boolean insecure)
       throws IOException, InterruptedException {
     // No shutdown hook: all that was answered is synced, so every stop may as well be a crash.
-    try (StoreServer server =
-        StoreServer.start(data, store.address, history, tls.map(Tls::read), insecure)) {
-      System.err.println("Serving the store in " + data + " at " + server.address());
-      server.awaitClose();
+    Map<String, Path> folders = new LinkedHashMap<>(Map.of(store.address, data));
+    folders.putAll(requireNonNullElse(also, Map.of()));
+    try (Closer all = Closer.create()) {
+      List<StoreServer> servers = new ArrayList<>();
+      for (Map.Entry<String, Path> one : folders.entrySet()) {
+        StoreServer server =
+            StoreServer.start(one.getValue(), one.getKey(), history, tls.map(Tls::read), insecure);
+        all.register(server::close);
+        servers.add(server);
+        System.err.println("Serving the store in " + one.getValue() + " at " + server.address());
+      }
+      servers.get(0).awaitClose();
     }
   }
 

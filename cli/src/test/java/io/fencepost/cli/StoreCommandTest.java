@@ -98,6 +98,29 @@ class StoreCommandTest {
   }
 
   @Test
+  void storesInOneProcessKeepTheirRowsApart(@TempDir Path second) throws Exception {
+    killStore();
+    Path log = logs.resolve("two");
+    store =
+        command("serve", "--data", data.toString(), "--also", "localhost:0=" + second)
+            .redirectError(log.toFile())
+            .start();
+    List<String> lines =
+        await()
+            .atMost(PATIENCE)
+            .until(
+                () -> Files.readString(log), text -> text.matches("(?s).*Serving .*Serving .*\n"))
+            .lines()
+            .filter(line -> line.startsWith("Serving"))
+            .toList();
+
+    for (String line : lines) {
+      address = line.substring(line.lastIndexOf(' ')).strip();
+      assertThat(write(5, 0, "1")).as(line).isEqualTo(List.of(0, "applied\n"));
+    }
+  }
+
+  @Test
   void aSecondStoreIsToldThatTheFolderIsInUse() throws Exception {
     Result second = run("serve", "--data", data.toString());
     assertThat(second.exitCode()).isEqualTo(1);

@@ -79,6 +79,13 @@ final class BenchCommand implements Callable<Integer> {
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(
+      names = "--store-dir",
+      paramLabel = "D",
+      description =
+          "Where the stand-ins that no fault names keep their data. Default: beside the nodes.")
+  Optional<Path> storeParent = Optional.empty();
+
+  @Option(
       names = "--port",
       paramLabel = "P",
       description = "Uses ports from P to P+999. Default: free ones, or 7500 with other machines.")
@@ -185,6 +192,7 @@ final class BenchCommand implements Callable<Integer> {
         new Bench.Place(
             machines.setup(port),
             parent,
+            storeParent,
             keep,
             command.commandLine().getErr(),
             System.console() != null);

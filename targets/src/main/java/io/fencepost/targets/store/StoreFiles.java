@@ -78,6 +78,7 @@ final class StoreFiles implements AutoCloseable {
   private volatile long applied;
   private volatile @Nullable FenceStamp stamp;
   private volatile long pause;
+  private boolean hadTokens;
   private ShardMarks marks = ShardMarks.getDefaultInstance();
 
   private StoreFiles(Path folder, HistoryMode mode, Tuning tuning) throws RocksDBException {
@@ -203,12 +204,7 @@ final class StoreFiles implements AutoCloseable {
   synchronized FenceState stamp(StampRequest request) {
     FenceState.Builder state = FenceState.newBuilder().setPause(pause);
     Optional.ofNullable(stamp).ifPresent(state::setStamp);
-    // A row that waits to be adopted has no token.
-    try (Cursor<HeldRow> all = rowsAfter("", false)) {
-      while (!state.getHasTokens() && all.hasNext()) {
-        state.setHasTokens(requireNonNull(all.next()).getToken() > 0);
-      }
-    }
+    state.setHasTokens(hasTokens());
     if (request.hasPause()) {
       if (bears(request.getWanted())) {
         saveStamp(request.getWanted(), request.getPause());
@@ -218,6 +214,18 @@ final class StoreFiles implements AutoCloseable {
       saveStamp(request.getWanted(), pause);
     }
     return state.build();
+  }
+
+  /** A row that waits to be adopted has no token, and no row ever loses its own. */
+  private boolean hasTokens() {
+    if (!hadTokens) {
+      try (Cursor<HeldRow> all = rowsAfter("", false)) {
+        while (!hadTokens && all.hasNext()) {
+          hadTokens = requireNonNull(all.next()).getToken() > 0;
+        }
+      }
+    }
+    return hadTokens;
   }
 
   /** Returns the marks once they are synced, or nothing if the stamp or a pause forbids it. */

@@ -2,6 +2,7 @@ package io.fencepost.targets.store;
 
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyHandle;
@@ -40,6 +41,8 @@ final class Tuning implements AutoCloseable {
 
   /** Slowly: a store that is held up by its flushes looks just like one with little to do. */
   private static final double BACKGROUND_DECAY = 0.9;
+
+  private static final AtomicInteger OPEN = new AtomicInteger();
 
   private final RateLimiter background =
       new RateLimiter(FIRST_BACKGROUND_BYTES_PER_SECOND, REFILL_MICROS);
@@ -102,6 +105,11 @@ final class Tuning implements AutoCloseable {
           .setCompressionOptions(quickly);
 
   Tuning() {
+    // The threads belong to the process, and a flush or compaction keeps one while it is held back.
+    int stores = OPEN.incrementAndGet();
+    Env.getDefault()
+        .setBackgroundThreads(stores, Priority.HIGH)
+        .setBackgroundThreads(2 * stores, Priority.LOW);
     Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
   }
 
@@ -131,6 +139,7 @@ final class Tuning implements AutoCloseable {
 
   @Override
   public void close() {
+    OPEN.decrementAndGet();
     history.close();
     rows.close();
     database.close();

@@ -9,6 +9,7 @@ import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * Runs a workload on a cluster of real processes, and checks it.
@@ -24,11 +25,17 @@ public record Bench(
    * What this machine lends to a run.
    *
    * @param parent where the run's folder is made
+   * @param storeParent where the stand-ins that no fault names keep their data, if elsewhere
    * @param keep whether that folder outlives the run
    * @param log takes the progress
    */
   public record Place(
-      OwnMachine.Setup setup, Path parent, boolean keep, PrintWriter log, boolean isTerminal) {}
+      OwnMachine.Setup setup,
+      Path parent,
+      Optional<Path> storeParent,
+      boolean keep,
+      PrintWriter log,
+      boolean isTerminal) {}
 
   public Report run(Place place) throws IOException, InterruptedException {
     Workload scaled = workload.scaled(scale);
@@ -37,7 +44,7 @@ public record Bench(
     }
     try (RunFolder folder = new RunFolder(place.parent(), place.keep(), place.log());
         Progress progress = new Progress(place.log(), place.isTerminal());
-        Crew crew = new Crew(new OwnMachine(folder.path(), place.setup()))) {
+        Crew crew = new Crew(machineIn(folder, place))) {
       Report.Machine machine = MachineProbe.measure(folder.path()).withPinned(subject.isPinned());
       try (Run run =
           new Run(
@@ -61,11 +68,15 @@ public record Bench(
     }
   }
 
+  private static OwnMachine machineIn(RunFolder folder, Place place) throws IOException {
+    return new OwnMachine(folder.path(), folder.secondIn(place.storeParent()), place.setup());
+  }
+
   /** Takes part in the run that {@code leader} leads, and tells whether its verdict was clean. */
   public static boolean join(String leader, Place place) throws IOException {
     try (RunFolder folder = new RunFolder(place.parent(), place.keep(), place.log());
         Progress progress = new Progress(place.log(), place.isTerminal());
-        OwnMachine machine = new OwnMachine(folder.path(), place.setup())) {
+        OwnMachine machine = machineIn(folder, place)) {
       boolean clean = new Joiner(machine, progress::begin).join(leader);
       if (clean) {
         folder.forgetLogs();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -18,11 +19,12 @@ final class RunFolder implements AutoCloseable {
   private final PrintWriter log;
   private final Thread onExit = new Thread(this::abandon, "delete-run-folder");
   private Runnable stopProcesses = LocalCluster::killAllBeforeExit;
+  private Optional<Path> second = Optional.empty();
   private boolean keepLogs = true;
   private boolean closed;
 
   RunFolder(Path parent, boolean keepAll, PrintWriter log) throws IOException {
-    this.path = Files.createTempDirectory(Files.createDirectories(parent), "fencepost-bench-");
+    this.path = newFolderIn(parent);
     this.keepAll = keepAll;
     this.log = log;
     Runtime.getRuntime().addShutdownHook(onExit);
@@ -30,6 +32,18 @@ final class RunFolder implements AutoCloseable {
 
   Path path() {
     return path;
+  }
+
+  /** A second folder under that parent, which goes when this one's data does. */
+  synchronized Optional<Path> secondIn(Optional<Path> parent) throws IOException {
+    if (parent.isPresent()) {
+      second = Optional.of(newFolderIn(parent.get()));
+    }
+    return second;
+  }
+
+  private static Path newFolderIn(Path parent) throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(parent), "fencepost-bench-");
   }
 
   /** For processes other than a local cluster's, which must end before their data can go. */
@@ -47,6 +61,9 @@ final class RunFolder implements AutoCloseable {
       return;
     }
     closed = true;
+    if (second.isPresent() && !keepAll) {
+      Folders.delete(second.get());
+    }
     Path logs = path.resolve("logs");
     if (keepAll) {
       log.println("The cluster's data and logs are in " + path);

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * NAME/              a node's or a store's data
  * config/NAME.args   its command line, as an argument file for java
  * config/NAME.json   a node's config file, or a given database's options
+ * config/NAME.host   instead, the name of the store whose process serves this one too
  * config/NAME.secret a given database's password, which is nowhere else
  * config/given.txt   the real databases that were given, as NAME=URL
  * tls/ROLE/          in a secure cluster, the certificate and key of each role
@@ -60,6 +61,25 @@ record ClusterFolder(Path root) {
 
   Path arguments(String name) {
     return root.resolve("config").resolve(name + ".args");
+  }
+
+  void writeHost(String store, String host) throws IOException {
+    Files.writeString(hostFile(store), host);
+  }
+
+  /** Empty if it has a process of its own. */
+  Optional<String> hostOf(String store) {
+    try {
+      return Files.exists(hostFile(store))
+          ? Optional.of(Files.readString(hostFile(store)))
+          : Optional.empty();
+    } catch (IOException e) {
+      throw new ClusterException("cannot read " + hostFile(store), e);
+    }
+  }
+
+  private Path hostFile(String store) {
+    return root.resolve("config").resolve(store + ".host");
   }
 
   /** The only place from which the nodes take passwords. */
@@ -99,7 +119,7 @@ record ClusterFolder(Path root) {
   }
 
   Path log(String name) {
-    return root.resolve("logs").resolve(name + ".log");
+    return root.resolve("logs").resolve(hostOf(name).orElse(name) + ".log");
   }
 
   ClusterProcess newProcess(String name, String address, @Nullable String replicationAddress) {

@@ -8,6 +8,7 @@ import io.fencepost.testbed.Authority;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,9 +35,7 @@ final class ClusterSetup {
           // A pause can stall on the memory-mapped statistics file while the disk is busy.
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError");
-  // Dozens of stores share one machine with the nodes. See journal/stand-in-store.md.
-  private static final List<String> STORE_OPTIONS =
-      List.of("-Xms96m", "-Xmn64m", "-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+  private static final int FEWEST_STORES_TO_OPTIMIZE = 6;
   // As the launcher has it.
   private static final List<String> SHENANDOAH =
       List.of(
@@ -99,11 +98,7 @@ final class ClusterSetup {
       for (ClusterProcess node : nodes) {
         writeNode(node);
       }
-      for (ClusterProcess store : stores) {
-        if (!spec.realServers().containsKey(store.name())) {
-          writeStore(store);
-        }
-      }
+      writeStores();
       Files.write(
           folder.givenDatabases(),
           spec.givenDatabases().stream().map(GivenDatabase::toString).toList());
@@ -153,25 +148,74 @@ final class ClusterSetup {
         .toList();
   }
 
-  private void writeStore(ClusterProcess store) throws IOException {
+  private void writeStores() throws IOException {
+    List<ClusterProcess> shared = new ArrayList<>();
+    for (ClusterProcess store : stores) {
+      if (spec.realServers().containsKey(store.name())) {
+        continue;
+      }
+      if (spec.sharedStores().includes().test(store.name())) {
+        shared.add(store);
+      } else {
+        writeStore(store, store.data(), List.of());
+      }
+    }
+    if (shared.isEmpty()) {
+      return;
+    }
+    Path parent = spec.sharedStores().folder().orElse(folder.root()).toAbsolutePath();
+    ClusterProcess host = shared.remove(0);
+    List<String> guests = new ArrayList<>();
+    for (ClusterProcess guest : shared) {
+      guests.add("--also=" + listenAddress(guest) + "=" + parent.resolve(guest.name()));
+      folder.writeHost(guest.name(), host.name());
+    }
+    writeStore(host, parent.resolve(host.name()), guests);
+  }
+
+  private String listenAddress(ClusterProcess store) {
+    return spec.storeHost() + ":" + PortBlock.socketAddress(store.address()).getPort();
+  }
+
+  /**
+   * One quiet store never earns the optimizing compiler's work back. See journal/stand-in-store.md.
+   */
+  private static List<String> storeOptions(int stores) {
+    return stores < FEWEST_STORES_TO_OPTIMIZE
+        ? List.of(
+            "-Xms96m",
+            "-Xmn64m",
+            "-Xmx" + 256 * stores + "m",
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1")
+        : List.of(
+            "-Xms768m",
+            "-Xmn512m",
+            "-Xmx" + 256 * stores + "m",
+            "-XX:+UseParallelGC",
+            "-XX:ParallelGCThreads=4",
+            "-XX:MaxInlineLevel=9",
+            "-XX:FreqInlineSize=70",
+            "-XX:InlineSmallCode=500");
+  }
+
+  private void writeStore(ClusterProcess store, Path data, List<String> guests) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
                 "store",
                 "serve",
-                "--data=" + store.data(),
-                "--address="
-                    + spec.storeHost()
-                    + ":"
-                    + PortBlock.socketAddress(store.address()).getPort(),
+                "--data=" + data,
+                "--address=" + listenAddress(store),
                 "--history=" + spec.history().name().toLowerCase(Locale.ROOT)));
+    command.addAll(guests);
     if (spec.secure()) {
       command.add("--tls=" + folder.tls(Role.NODE));
     } else if (!spec.storeHost().equals(PortBlock.HOST)) {
       // Only a benchmark on several machines, whose data is made up.
       command.add("--insecure");
     }
-    writeArguments(store.name(), STORE_OPTIONS, command);
+    writeArguments(store.name(), storeOptions(1 + guests.size()), command);
   }
 
   private void writeInit() throws IOException {

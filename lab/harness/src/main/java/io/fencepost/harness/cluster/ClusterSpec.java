@@ -8,9 +8,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -20,6 +22,7 @@ import java.util.regex.Pattern;
  * @param databases those that the cluster starts
  * @param realServers which of those are not stand-in stores
  * @param ownTables which of those servers do not use the ready-made table
+ * @param sharedStores the stand-ins that need no process of their own
  * @param givenDatabases those that run already
  * @param basePort 0 picks a free block of ports
  * @param nodeOptions further options for each node's JVM
@@ -39,6 +42,7 @@ public record ClusterSpec(
     Map<String, DatabaseServer.Kind> realServers,
     Map<String, OwnTables> ownTables,
     int serverMemoryMegabytes,
+    SharedStores sharedStores,
     List<GivenDatabase> givenDatabases,
     int basePort,
     History history,
@@ -73,6 +77,13 @@ public record ClusterSpec(
       return new OwnTables(url -> {}, options);
     }
   }
+
+  /**
+   * Stores that run in one process, where they share compiled code. To stop one stops them all.
+   *
+   * @param folder for their data, if that is not to be in the cluster's
+   */
+  public record SharedStores(Predicate<String> includes, Optional<Path> folder) {}
 
   /** What the stand-in stores remember of each write. */
   public enum History {
@@ -137,6 +148,7 @@ public record ClusterSpec(
     private final Map<String, OwnTables> ownTables = new LinkedHashMap<>();
     private int serverMemoryMegabytes = 64;
     private List<GivenDatabase> givenDatabases = List.of();
+    private SharedStores sharedStores = new SharedStores(name -> false, Optional.empty());
     private int basePort;
     private History history = History.FULL;
     private int nodeHeapMegabytes = 2048;
@@ -202,6 +214,11 @@ public record ClusterSpec(
       return this;
     }
 
+    public Builder sharedStores(SharedStores sharedStores) {
+      this.sharedStores = sharedStores;
+      return this;
+    }
+
     public Builder basePort(int basePort) {
       this.basePort = basePort;
       return this;
@@ -261,6 +278,7 @@ public record ClusterSpec(
           realServers,
           ownTables,
           serverMemoryMegabytes,
+          sharedStores,
           givenDatabases,
           basePort,
           history,

@@ -28,8 +28,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A real cluster on this machine: every node and stand-in store is a process of its own, with its
- * own sockets and files. Any thread may call any method.
+ * A real cluster on this machine: every node and stand-in store has its own sockets and files, and
+ * a process of its own unless the spec says otherwise. Any thread may call any method.
  *
  * <p>{@code cluster.json} is the only record of which processes there are, so that several commands
  * can work on one cluster at once.
@@ -149,7 +149,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Every other process is a JVM, and has its argument file. */
   public boolean isRealServer(String name) {
-    return Files.notExists(folder.arguments(name));
+    return Files.notExists(folder.arguments(folder.hostOf(name).orElse(name)));
   }
 
   /** As the nodes have it: a stand-in store's {@code host:port}, or a real server's URL. */
@@ -231,6 +231,10 @@ public final class LocalCluster implements AutoCloseable {
           if (Processes.isAlive(process)) {
             throw new ClusterException(name + " is already running, as pid " + process.pid());
           }
+          Optional<ClusterProcess> host = folder.hostOf(name).map(this::process);
+          if (host.isPresent()) {
+            return process.startedAs(host.get().pid(), host.get().startTicks());
+          }
           Probes.requireFreePorts(process);
           Map<String, String> variables = environment.apply(name);
           long pid =
@@ -286,7 +290,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Empty while the process runs, and if something else started it. */
   public OptionalInt exitCode(String name) {
-    Process child = children.get(name);
+    Process child = children.get(folder.hostOf(name).orElse(name));
     return child == null || isAlive(name)
         ? OptionalInt.empty()
         : OptionalInt.of(child.onExit().join().exitValue());

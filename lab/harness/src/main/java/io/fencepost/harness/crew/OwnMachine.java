@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
   private static final int ENTITIES_IN_A_MEGABYTE = 500;
 
   private final Path folder;
+  private final Optional<Path> storeFolder;
   private final Setup setup;
   private final History preloaded = History.inMemory();
   private final List<History> histories = new CopyOnWriteArrayList<>(List.of(preloaded));
@@ -59,7 +61,11 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
   private volatile @Nullable Exchange exchange;
   private volatile @Nullable Evidence evidence;
 
-  public OwnMachine(Path folder, Setup setup) {
+  /**
+   * @param storeFolder for the stand-ins that no fault names
+   */
+  public OwnMachine(Path folder, Optional<Path> storeFolder, Setup setup) {
+    this.storeFolder = storeFolder;
     this.folder = folder;
     this.setup = setup;
   }
@@ -79,6 +85,10 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
     FaultInjector rigging = new FaultInjector(folder, workload.faults(), workload.roundTrips());
     injector = rigging;
     spec.basePort(setup.port()).history(ClusterSpec.History.BRIEF);
+    spec.sharedStores(
+        new ClusterSpec.SharedStores(
+            name -> workload.faults().stream().noneMatch(fault -> name.equals(fault.database())),
+            storeFolder));
     workload.realDatabases().forEach(spec::realServer);
     List<String> readyMade = new ArrayList<>();
     for (Workload.Database database : workload.databases()) {
