@@ -137,6 +137,7 @@ that it is arithmetic or somebody else's.
 | [Guarding own statements](guarding-own-statements.md) | `read` runs before and after each write |
 | [Checks that changed with the one engine](checks-with-one-engine.md) | An independent review of each, and the five that it found weaker |
 | [The one engine at the peak](one-engine-at-the-peak.md) | As fast as SOFAJRaft with 12 to 15% more processor time, and worse while a node returns |
+| [Where the time goes](where-the-time-goes.md) | The main job at full size on separate machines, beside its limits |
 | [The check with two engines](promise-check-with-two-engines.md) | What each promise's check gave before the switch |
 | [The bugs, one by one](bugs/README.md) | A file for each bug that the reviews and the independent checks found |
 

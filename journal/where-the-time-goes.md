@@ -7,3 +7,61 @@ There the three nodes, 28 stand-in databases and the load share one disk, one pa
 
 **With a machine and a disk for each node, where does the time of the full job go, and does the tail remain?**
 The smallest cluster that answers it has three machines for the nodes, and three for the load and the databases, whose check and files do not fit fewer.
+
+## The first run: `2f8a335c`
+
+This is `peak.json` at full size: 9 million entities, 600 clients, 28 stand-in databases and 40,000 updates a second for ten minutes, on 24 shards.
+All six were virtual machines of 8 cores (AMD EPYC) and 32 GB, with 24 GB of free disk. Their links are tunnels that use their own cores, with a round trip of 2 ms at best.
+`lab/speed/sample` ran on each, and `lab/speed/summarize` gave the shares. It is one run, and **the hosts took 0.2 to 1.6 cores from each machine,** so its waits compare with no other run's.
+
+**The run was not clean.** Nothing was lost and no answer was wrong, but 28,039 of 24 million updates failed, nearly all as `BUSY`.
+
+| | measured | the limit | how the limit was counted |
+| --- | --- | --- | --- |
+| **an update, typical** | 47 ms | 6.4 ms | Two round trips to the client and one to a follower, of 2 ms each, and a sync of 0.4 ms |
+| **an update, slowest 1%** | 8,376 ms; 51 to 115 in the typical second of the first three minutes | 8.4 ms | The same, with the idle disks' p99 of 1.2 to 2.9 ms for the sync |
+| a database's lag, typical and slowest 1% | 105 to 148 ms; 1,134 to 1,465 | 3 ms | One round trip and one sync |
+| the nodes' processor time for an update | 279 µs | 137 µs | The bare prototype, on another machine of this processor |
+| a node's writes to disk | 125 MB/s at first, and 166 to 237 from the sixth minute | 72 MB/s | The peak's 36 MB/s, once in the log and once in the records |
+| the preload | 133 s | 51 s | 9 million times 137 µs, on the nodes' 24 cores |
+
+| phase | half had finished | 90% | the last | of |
+| --- | --- | --- | --- | --- |
+| preload | 131 s | 132 s | 132 s; the first at 113 | the three load machines |
+| traffic, 600 s | 615 s | 615 s | 615 s; the first at 612 | the same |
+| draining | | | under 1 s more | 28 databases |
+| one database's slowest 1% | 1,163 ms | 1,191 | 1,465, which is the busiest | 28 databases |
+
+| cores of 8, over the ten minutes | node 1 | node 2 | node 3 | a load machine |
+| --- | --- | --- | --- | --- |
+| computing | 2.8 | 2.7 | 2.8 | 2.3 to 2.5 |
+| in the kernel, mostly sending: the tunnel takes about 1 | 2.2 | 2.2 | 1.9 | 1.7 to 1.8 |
+| idle while the disk worked | 0.2 | 0.4 | 0.6 | 0.1 |
+| idle, waiting for requests and peers | 2.2 | 1.8 | 1.4 | 2.2 to 3.3 |
+| taken by the host | 0.4 | 0.8 | 1.2 | 0.2 to 1.6 |
+| the node's four loops: running; waiting for a core | 2.1; 1.1 | 2.0; 1.3 | 1.8; 1.4 | |
+| its record writers and cleaner | 0.5 | 0.6 | 0.7 | |
+| the disk was busy | 44% | 55% | 60% | 23 to 28% |
+| a sync of the log, p50 and p99 at most | 0.5 and 4 ms | 0.5 and 7.5 | 0.5 and 15 | |
+| a commit inside the node, p50 and p99 at most | 20 and 1,000 ms | 20 and 1,000 | 30 and 1,000 | |
+
+### Why the slowest were slowest
+
+| most that the host took from any machine, around that second | seconds | the typical p99 | failed |
+| --- | --- | --- | --- |
+| under 0.5 cores | 7 | 2,630 ms | 0 |
+| 0.5 to 1 | 35 | 54 | 2 |
+| 1 to 2 | 118 | 78 | 96 |
+| 2 to 3 | 182 | 437 | 3,296 |
+| 3 or more | 258 | 2,753 | 24,645 |
+
+- **The machines mostly waited, and not for the disk.** A sync takes 0.5 ms, and a commit 20. A loop waited for a core for a third of the time in which it had work, although a quarter of the cores were idle.
+- **The tail is a slower machine, which the cluster then makes worse.** Each node called its own processor slow, and two or all three did so at once for most of the run. Shards changed their leader about 350 times, the preload included.
+  One node then took up to 23,000 commits a second while another took 6,000 or none.
+- **The trouble began with the cleaner of the record files,** in the third minute. From then on the nodes wrote up to twice as much, and their hosts took more from them. The run cannot tell whether one caused the other.
+  The node's files filled 19 GB of each disk, which left the cleaner little room.
+- **The collector ran every three or four seconds,** and 13 times it ran out of room and stopped all threads, for up to 193 ms.
+
+We had guessed that the tail on one machine came from the shared disk, and would go on separate ones. It did not go, but these hosts were too busy to show what would be left on quiet ones.
+
+So the order of work is: stop moving shards between nodes that are all short of time, give each node less to compute and to write, and only then look at the waits between them.
