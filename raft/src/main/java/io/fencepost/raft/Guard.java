@@ -46,6 +46,7 @@ final class Guard {
   private Set<NodeId> idleBefore = Set.of();
   private Set<NodeId> lostWithEveryCopy = Set.of();
   private boolean announced;
+  private boolean isReopened;
   private boolean lacksLastAnswer;
   private boolean waitedForLastAnswer;
   private long firstFloorIndex = Long.MAX_VALUE;
@@ -67,8 +68,9 @@ final class Guard {
   }
 
   /** Rule distrust_every_start. */
-  void distrust() {
+  void distrust(Start start) {
     withdraw();
+    isReopened = start == Start.REOPENED && store.state().loss() == null;
     inquiry.beginRound();
   }
 
@@ -328,6 +330,7 @@ final class Guard {
         floor,
         store.state().loss(),
         store.last().index() > 0 && !store.members().isVoter(store.self),
+        isReopened,
         store.host.witnesses());
   }
 }

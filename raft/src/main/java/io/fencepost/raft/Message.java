@@ -100,6 +100,7 @@ public sealed interface Message {
    * @param floor what its log must still reach, {@link Position#NONE} if nothing, or null if it has
    *     not yet learned that
    * @param idle whether it has a log, but cannot stand
+   * @param isReopened whether its start was {@link Start#REOPENED}
    * @param witnesses as in {@link RaftHost#witnesses}
    */
   record Answer(
@@ -112,6 +113,7 @@ public sealed interface Message {
       @Nullable Position floor,
       ReplicaState.@Nullable Loss loss,
       boolean idle,
+      boolean isReopened,
       ByteString witnesses)
       implements Promise {}
 }

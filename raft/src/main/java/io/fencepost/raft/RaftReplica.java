@@ -83,7 +83,7 @@ public final class RaftReplica {
       guard.trust();
       role = Role.FOLLOWER;
     } else {
-      guard.distrust();
+      guard.distrust(start);
     }
     if (role != Role.FOLLOWER || store.term() > FOUNDING_TERM) {
       comeback.begin();
@@ -547,7 +547,7 @@ public final class RaftReplica {
 
   private void recover() {
     become(Role.RECOVERING);
-    guard.distrust();
+    guard.distrust(Start.GUARDED);
     comeback.begin();
   }
 

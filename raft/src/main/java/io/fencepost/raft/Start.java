@@ -6,6 +6,12 @@ public enum Start {
   GUARDED,
 
   /**
+   * Its disk has failed since a sound {@link Note}, so it is guarded too. But the log still reaches
+   * that note, and so is no old copy.
+   */
+  REOPENED,
+
+  /**
    * The replica has forgotten nothing: a sound {@link Note} vouches for the disk, or the replica is
    * being founded for the first time and so has promised nothing. One whose data is lost is guarded
    * all the same.

@@ -148,10 +148,20 @@ final class Survey {
             .anyMatch(it -> isMajority(Sets.union(it, suspended), this::vouchesForNothing));
   }
 
-  /** Rule latest_disk_names_witnesses. */
+  /**
+   * Rule latest_disk_names_witnesses. A reopened log has all that it ever acknowledged, just as one
+   * that starts trusted.
+   */
   Doubt doubt() {
     return new Doubt(
-        best, answers.values().stream().map(Answer::witnesses).toList(), restsOnDisks());
+        best,
+        answers.values().stream().map(Answer::witnesses).toList(),
+        hasMajority(node -> vouchesForNothing(node) && !isReopened(node)));
+  }
+
+  private boolean isReopened(NodeId node) {
+    Answer answer = answers.get(node);
+    return answer != null && answer.isReopened();
   }
 
   private boolean vouchesForNothing(NodeId node) {

@@ -53,8 +53,21 @@ class SurveyTest {
     assertThat(new Survey(answers, Set.of(), Set.of()).best()).isEqualTo(SETTLED);
   }
 
+  @Test
+  void onlyAMajorityThatWasNotMerelyReopenedRestsOnItsDisks() {
+    Answer reopened =
+        new Answer(0, 2, SETTLED, SETTLED, MEMBERS, List.of(), null, null, false, true, ByteString.EMPTY);
+    answers.put(A, answer(SETTLED, null, null, false));
+    answers.put(B, reopened);
+    assertThat(new Survey(answers, Set.of(), Set.of()).needsMarks()).isTrue();
+    assertThat(new Survey(answers, Set.of(), Set.of()).doubt().restsOnDisks()).isFalse();
+
+    answers.put(C, answer(SETTLED, null, null, false));
+    assertThat(new Survey(answers, Set.of(), Set.of()).doubt().restsOnDisks()).isTrue();
+  }
+
   private static Answer answer(
       Position last, @Nullable Position floor, ReplicaState.@Nullable Loss loss, boolean idle) {
-    return new Answer(0, 2, last, SETTLED, MEMBERS, List.of(), floor, loss, idle, ByteString.EMPTY);
+    return new Answer(0, 2, last, SETTLED, MEMBERS, List.of(), floor, loss, idle, false, ByteString.EMPTY);
   }
 }

@@ -98,15 +98,9 @@ final class DatabaseSetCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     try (DatabaseList list = new DatabaseList(endpoints)) {
-      Charter charter = list.charter();
+      Charter charter = charterOf(list);
       Database before = DatabaseList.named(name, charter);
-      Database after =
-          options.appliedTo(
-              before.toBuilder()
-                  .setAddress(address == null ? before.getAddress() : address)
-                  .setClosed(before.getClosed() && !reopen)
-                  .clearAdoptingColumns()
-                  .addAllAdoptingColumns(adoptColumns));
+      Database after = changed(before);
       after = RenamedColumns.notedBesideEmpty(before, after, mustBeEmpty(before, after));
       if (DatabaseSpec.mapsOtherRows(before, after)) {
         // Without that option, the check passes only a table that is empty.
@@ -143,6 +137,22 @@ final class DatabaseSetCommand implements Callable<Integer> {
       }
     }
     return ExitCode.OK;
+  }
+
+  private Charter charterOf(DatabaseList list) throws InterruptedException {
+    try (MovedMarks marks = new MovedMarks()) {
+      marks.offerUntilClosed(endpoints.addresses(), name, this::changed);
+      return list.charter();
+    }
+  }
+
+  private Database changed(Database before) throws IOException {
+    return options.appliedTo(
+        before.toBuilder()
+            .setAddress(address == null ? before.getAddress() : address)
+            .setClosed(before.getClosed() && !reopen)
+            .clearAdoptingColumns()
+            .addAllAdoptingColumns(adoptColumns));
   }
 
   private void adopt(DatabaseList list, AdoptedColumns columns)

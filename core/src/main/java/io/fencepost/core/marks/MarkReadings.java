@@ -90,6 +90,19 @@ public final class MarkReadings {
     }
   }
 
+  /**
+   * For an answer from an address that is not listed yet. Without a mark of this cluster, nothing
+   * shows that it is that database.
+   */
+  public void foundElsewhere(
+      Database database, List<ShardMark> marks, long beganNanos, long nowNanos) {
+    if (!marks.isEmpty()) {
+      Reading reading = new Reading(beganNanos, nowNanos, Optional.of(marks));
+      latest.put(database.getId(), reading);
+      latestAnswer.put(database.getId(), reading);
+    }
+  }
+
   /** Empty if the election may go ahead. Otherwise why not. No proof outweighs a mark. */
   public Optional<MarksReport> objection(
       Question question, Proof proof, List<Database> databases, long nowNanos) {

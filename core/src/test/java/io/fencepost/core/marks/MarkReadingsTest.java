@@ -54,6 +54,19 @@ class MarkReadingsTest {
   }
 
   @Test
+  void aNewAddressCountsOnlyIfItShowsMarks() {
+    listed = List.of(RECORDS);
+    fail(RECORDS);
+    readings.foundElsewhere(RECORDS, List.of(), nowNanos, nowNanos);
+    assertThat(objection(1, 1)).contains(unread(RECORDS));
+
+    readings.foundElsewhere(RECORDS, List.of(mark(1, 2)), nowNanos, nowNanos);
+    fail(RECORDS);
+    assertThat(objection(1, 1).orElseThrow().getUnreachedIn()).isEqualTo("records");
+    assertThat(objection(1, 2)).isEmpty();
+  }
+
+  @Test
   void aDatabaseThatWasPausedOrSilentEndsNoWaitAndIfAllWereOnlyAnOperatorDoes() {
     known.addPaused(RECORDS.getId());
     answer(RECORDS, mark(1, 1));

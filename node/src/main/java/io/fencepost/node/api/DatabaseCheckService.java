@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fencepost.core.Shard;
 import io.fencepost.node.charter.Charters;
+import io.fencepost.node.shard.Shards;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckGrpc;
 import io.fencepost.protocol.DatabaseCheckRequest;
@@ -85,9 +86,24 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
   }
 
   private DatabaseCheckResponse answer(DatabaseCheckRequest request) {
+    if (request.getOnlyMarks()) {
+      host.router().ifPresent(it -> readMarks(it.shards(), request.getDatabase()));
+      return DatabaseCheckResponse.getDefaultInstance();
+    }
     return request.getOnlyHighestToken()
         ? highestToken(request.getDatabase())
         : DatabaseCheckResponse.newBuilder().addAllFindings(findings(request)).build();
+  }
+
+  private void readMarks(Shards shards, Database moved) {
+    if (shards.awaitMarks()) {
+      long beganNanos = System.nanoTime();
+      try (Target asOwner = policy.connect(DatabaseSpec.checked(moved), host.ownerOf(moved))) {
+        shards.markSurvey().foundElsewhere(moved, await(asOwner.marks()), beganNanos);
+      } catch (IllegalArgumentException | CompletionException unread) {
+        // The shards go on waiting, and say for what.
+      }
+    }
   }
 
   private DatabaseCheckResponse highestToken(Database database) {

@@ -97,11 +97,18 @@ final class LogNotes {
 
   Start startOf(int group, StoredReplica stored) {
     return keptOf(group)
-            .filter(it -> it.history == stored.state().history())
-            .filter(it -> it.epoch == notes.epoch() && isOfThisLog(it) && it.note.sound())
-            .isPresent()
-        ? Start.TRUSTED
-        : Start.GUARDED;
+        .filter(it -> it.history == stored.state().history())
+        .map(this::startBy)
+        .orElse(Start.GUARDED);
+  }
+
+  private Start startBy(Kept kept) {
+    if (!kept.note.sound() || !isOfThisLog(kept)) {
+      return Start.GUARDED;
+    } else if (kept.epoch == notes.epoch()) {
+      return Start.TRUSTED;
+    }
+    return notes.hasOnlyFailedSince(kept.epoch) ? Start.REOPENED : Start.GUARDED;
   }
 
   /** For the log's writer, before any replica hears of that sync. */
@@ -119,7 +126,7 @@ final class LogNotes {
 
   /** For a replica that has promised nothing since this start. */
   void keepWhileWaiting(int group, long history, Note note) {
-    if (keptOf(group).filter(it -> it.streak != streak).isEmpty()) {
+    if (keptOf(group).filter(it -> it.streak != streak || startBy(it) == Start.REOPENED).isEmpty()) {
       keep(group, history, note);
     }
   }

@@ -147,7 +147,7 @@ public final class NodeDisk implements AutoCloseable {
       Notes notes,
       Set<Integer> soleGroups,
       Health health) {
-    health.latch().whenTripped(notes::vouchForNothing);
+    health.latch().whenTripped(notes::diskFailed);
     Disk patchy = new PatchyDisk(files, health::diskWorks);
     LogOpening opening =
         new LogOpening(logIn(data), patchy, settings, new LogNotes(notes), soleGroups);

@@ -37,7 +37,13 @@ public final class Notes implements Echoes.Memory {
   private final @Nullable Path folder;
   private final long owner;
   private final NoteFile own;
+
+  /** The first and the last of some epochs that only failures of the disk have ended. */
+  private final NoteFile failures;
+
   private final long epochAtStart;
+  private final long epochBeforeFailures;
+  private boolean hasGoneBack;
   private long epoch;
   private long[] echoes;
 
@@ -48,6 +54,13 @@ public final class Notes implements Echoes.Memory {
     long[] numbers = own.read().orElseGet(() -> new long[] {new SecureRandom().nextLong()});
     epochAtStart = epoch = mayVouch ? numbers[0] : numbers[0] + 1;
     echoes = Arrays.copyOfRange(numbers, 1, numbers.length);
+    failures = file("failures", 2);
+    epochBeforeFailures =
+        failures
+            .read()
+            .filter(it -> it.length == 2 && it[1] == epochAtStart)
+            .map(it -> it[0])
+            .orElse(epochAtStart);
     write();
   }
 
@@ -72,9 +85,26 @@ public final class Notes implements Echoes.Memory {
     return epochAtStart;
   }
 
-  /** The files or the memory may hold less than was promised, so the next start is guarded. */
+  /** Whether that epoch has ended, and for no other reason than failures of the disk. */
+  boolean hasOnlyFailedSince(long earlier) {
+    return Long.compareUnsigned(earlier - epochBeforeFailures, epochAtStart - epochBeforeFailures)
+        < 0;
+  }
+
+  /** The next start is guarded, but the notes can still show that the log is no old copy. */
+  synchronized void diskFailed() {
+    if (!hasGoneBack) {
+      epoch = epochAtStart + 1;
+      write();
+      failures.write(epochBeforeFailures, epoch);
+    }
+  }
+
+  /** The notes themselves may hold less than was promised. */
   @Override
   public synchronized void vouchForNothing() {
+    hasGoneBack = true;
+    failures.write();
     epoch = epochAtStart + 1;
     write();
   }

@@ -95,7 +95,7 @@ final class ReplicaHost implements RaftHost {
     marks = new MarkWait(this);
     clock = new ClockNote(node.disk().notes(), group, history());
     silences = new Silences(this::isAlive);
-    waitsUpToTicket = start == Start.GUARDED ? Long.MAX_VALUE : -1;
+    waitsUpToTicket = start == Start.TRUSTED ? -1 : Long.MAX_VALUE;
     replica = new RaftReplica(node.self(), stored, start, node.settings(), this);
     waitsUpToTicket = Math.min(waitsUpToTicket, storedTicket);
     status = replica.status();

@@ -192,6 +192,7 @@ final class Letters {
             .setCommitted(encode(answer.committed()))
             .setSettled(encode(answer.settled()))
             .setIdle(answer.idle())
+            .setReopened(answer.isReopened())
             .setWitnesses(answer.witnesses());
     answer.later().forEach(configuration -> out.addLater(encode(configuration)));
     if (answer.floor() != null) {
@@ -219,6 +220,7 @@ final class Letters {
         in.hasFloor() ? decode(in.getFloor()) : null,
         in.hasLoss() ? new Loss(loss.hasRecalled() ? decode(loss.getRecalled()) : null) : null,
         in.getIdle(),
+        in.getReopened(),
         in.getWitnesses());
   }
 }

@@ -50,6 +50,23 @@ class LogNotesTest {
   }
 
   @Test
+  void failuresOfTheDiskLeaveALogReopenedUnlessItOrTheMachineHasGoneBack() throws IOException {
+    local.start().notes().diskFailed();
+    NodeDisk waiting = local.start();
+    waiting.noteWaiting(0, LocalDisk.HISTORY, new Note(1, new Position(1, 5), false));
+    waiting.notes().diskFailed();
+    assertThat(start().start()).isEqualTo(Start.REOPENED);
+
+    Notes reverted = local.start().notes();
+    reverted.diskFailed();
+    reverted.vouchForNothing();
+    reverted.diskFailed();
+    assertThatItIsGuardedAndNotLost(start());
+    local.start().notes().diskFailed();
+    assertThatItIsGuardedAndNotLost(start());
+  }
+
+  @Test
   void aReplicaBelowItsFloorOrOfAnotherHistoryIsNotVouchedFor() {
     local.start().note(0, LocalDisk.HISTORY, new Note(1, new Position(1, 5), false));
     assertThatItIsGuardedAndNotLost(start());

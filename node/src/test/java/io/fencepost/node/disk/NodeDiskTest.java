@@ -108,7 +108,7 @@ class NodeDiskTest {
     assertThat(disk.syncedTicket()).isEqualTo(synced);
     assertThat(local.changesLeft).as("changes after the failure").hasValue(0);
     Found found = foundAtStart(0);
-    assertThat(found.start()).isEqualTo(Start.GUARDED);
+    assertThat(found.start()).isEqualTo(Start.REOPENED);
     assertThat(found.stored().last().index()).isBetween(3L, 4L);
   }
 

@@ -71,8 +71,7 @@ class FramesTest {
                   List.of(LATER),
                   null,
                   null,
-                  true,
-                  ByteString.copyFromUtf8("witnesses")),
+                  true, false, ByteString.copyFromUtf8("witnesses")),
               new Message.Answer(
                   5,
                   1,
@@ -82,8 +81,7 @@ class FramesTest {
                   List.of(),
                   Position.NONE,
                   Loss.UNBOUNDED,
-                  false,
-                  ByteString.copyFromUtf8("witnesses")),
+                  false, true, ByteString.copyFromUtf8("witnesses")),
               new Message.Answer(
                   5,
                   1,
@@ -93,8 +91,7 @@ class FramesTest {
                   List.of(),
                   LATE,
                   new Loss(Position.NONE),
-                  false,
-                  ByteString.copyFromUtf8("witnesses")))
+                  false, true, ByteString.copyFromUtf8("witnesses")))
           .map(it -> new Envelope(A, B, -7, new Restarts(ImmutableSortedMap.of(B, 2L)), it))
           .toList();
 

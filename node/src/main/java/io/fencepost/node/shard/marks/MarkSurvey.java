@@ -42,6 +42,11 @@ public final class MarkSurvey {
     }
   }
 
+  /** See {@link MarkReadings#foundElsewhere}. */
+  public synchronized void foundElsewhere(Database database, List<ShardMark> marks, long beganNanos) {
+    readings.foundElsewhere(database, marks, beganNanos, System.nanoTime());
+  }
+
   synchronized Position furthest(MarkReadings.Question question, List<Database> listed) {
     return readings
         .furthest(question, listed)
