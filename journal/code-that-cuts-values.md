@@ -31,7 +31,7 @@ These were tried on MariaDB 10.11, with 500 for a `tinyint`, or `CAST('2,5' AS S
 At first all of the last row remained. Now a user variable, `CURSOR` and a `FOR ... IN` loop count as words too. A bare `@` or `FOR` would have refused the manual's own guard, which has `'@'`, and every `FOR UPDATE` and handler.
 Code that only reads a user variable is refused as well, since telling that from an assignment takes a parser.
 
-A derived table or a `GROUP_CONCAT` that is selected into a declared variable remains: with the new words in place, such a procedure still stored `2,5` as 2. The only word that covers it is `SELECT`, which would be the third option again. The manual states it.
+A derived table or a `GROUP_CONCAT` that is selected into a declared variable remained at first, since the only word for it seemed to be `SELECT`. [It is `INTO`](bugs/MC3-select-into-cuts-a-value.md).
 
 ## Compound statements
 

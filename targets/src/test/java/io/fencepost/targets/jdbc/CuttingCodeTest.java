@@ -43,7 +43,8 @@ class CuttingCodeTest extends OnEachServer {
         "TRADITIONAL | SET @n = CAST(CONCAT('2,', n) AS SIGNED); INSERT INTO t VALUES (@n) | has the word @n",
         "TRADITIONAL | SELECT n INTO@`n`; INSERT INTO t VALUES (@`n`) | has the word @",
         "TRADITIONAL | DECLARE c CURSOR FOR SELECT n; OPEN c; FETCH c INTO n; INSERT INTO t VALUES (n) | has the word CURSOR",
-        "TRADITIONAL | FOR it IN (SELECT n AS m) DO INSERT INTO t VALUES (it.m); END FOR | has the word FOR"
+        "TRADITIONAL | FOR it IN (SELECT n AS m) DO INSERT INTO t VALUES (it.m); END FOR | has the word FOR",
+        "TRADITIONAL | SELECT sum(CAST(CONCAT('2,', n) AS SIGNED)) INTO n; INSERT INTO t VALUES (n) | has SELECT ... INTO"
       })
   void updatesAreKeptUntilTheCodeIsStrict(String mode, String body, String why) {
     server.execute("SET sql_mode = " + mode, procedure("q", body));
@@ -60,6 +61,18 @@ class CuttingCodeTest extends OnEachServer {
     assertThat(server.query("SELECT dose FROM t")).isEmpty();
   }
 
+  /** The refusal of SELECT ... INTO names this as the way out. */
+  @ParameterizedTest
+  @ValueSource(strings = {"sum(%s) FROM log", "m FROM (SELECT DISTINCT %s AS m FROM log) AS q"})
+  void whatAQueryCutsOnItsWayToAnAssignmentIsRejected(String query) {
+    String cut = query.formatted("CAST(CONCAT(id, ',5') AS SIGNED)");
+    server.execute(
+        "INSERT INTO log VALUES (2, 2)",
+        procedure("p", "SET n = (SELECT %s); INSERT INTO t VALUES (n)".formatted(cut)));
+
+    assertThat(verdicts(connect("{" + CALL + "}"), TOO_LARGE)).containsExactly(REJECTED);
+  }
+
   @Test
   void ordinaryCodeNeedsNoTrust() {
     server.execute(
@@ -67,7 +80,7 @@ class CuttingCodeTest extends OnEachServer {
             "p",
             """
             DECLARE other int; DECLARE EXIT HANDLER FOR 1205 RESIGNAL;
-            SELECT count(*) INTO other FROM log WHERE id IN (1, 2) FOR UPDATE;
+            SET other = (SELECT count(*) FROM log WHERE id IN (1, 2) FOR UPDATE);
             IF SUBSTRING_INDEX(USER(), '@', 1) <> @@hostname THEN INSERT INTO t VALUES (n); END IF"""),
         "CREATE TRIGGER copy AFTER INSERT ON t FOR EACH ROW INSERT INTO log VALUES (1, NEW.dose)");
     Target target = connect("{" + CALL + "}");

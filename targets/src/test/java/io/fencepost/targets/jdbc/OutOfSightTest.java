@@ -9,6 +9,8 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What MariaDB hides from the account may tie entities together, so it needs order. */
 class OutOfSightTest extends OnEachServer {
@@ -78,9 +80,10 @@ class OutOfSightTest extends OnEachServer {
     assertOrderedUnlessDeclared("a cascade may change the rows");
   }
 
-  @Test
-  void aKeyOfAMappedColumnMayCascadeToAnUnseenChild() throws SQLException {
-    server.execute("ALTER TABLE t ADD UNIQUE (id, bed)");
+  @ParameterizedTest
+  @ValueSource(strings = {"UNIQUE", "INDEX"})
+  void aKeyOfAMappedColumnMayCascadeToAnUnseenChild(String kind) throws SQLException {
+    server.execute("ALTER TABLE t ADD %s (id, bed)".formatted(kind));
     assertOrderedUnlessDeclared("may cascade to a table that cannot be seen");
 
     server.executeAsAdmin("GRANT REFERENCES ON *.* TO fencepost");

@@ -31,6 +31,13 @@ final class MariaDbCuts {
       Pattern.compile(
           "(?i)(?<![@'])@(?![@%\\s])[\\w$]*+|\\bCURSOR\\b|\\bFOR(?=\\s++\\S++\\s++IN\\b)");
 
+  /** It also only warns of what a query cuts on the way to INTO. Under SET it fails instead. */
+  private static final Pattern INTO_A_VARIABLE =
+      Pattern.compile(
+          "(?i)(?<!(?<![.\\w])(?:INSERT|REPLACE|LOW_PRIORITY|HIGH_PRIORITY|DELAYED)\\s{1,99})\\bINTO\\b");
+
+  private static final Pattern QUERY = Pattern.compile("(?i)\\bSELECT\\b");
+
   private static final String REFUSAL =
       "MariaDB would not tell if stored code cut a value, so no update is run: %s. Change that, or vouch that the code cuts none, with \"trusted_code\": [%s] in the database's options.";
 
@@ -47,6 +54,13 @@ final class MariaDbCuts {
   private static Optional<String> wordIn(String code, Pattern words) {
     Matcher word = words.matcher(code);
     return word.find() ? Optional.of("has the word " + word.group()) : Optional.empty();
+  }
+
+  private static Optional<String> selectingInto(String code) {
+    Matcher query = QUERY.matcher(code);
+    return query.find() && INTO_A_VARIABLE.matcher(code).find(query.end())
+        ? Optional.of("has SELECT ... INTO, in place of SET ... = (SELECT ...)")
+        : Optional.empty();
   }
 
   /** Takes all the programs that a delivery may run. It names each that is in the way. */
@@ -77,7 +91,8 @@ final class MariaDbCuts {
     }
     Optional<String> laxness =
         laxnessOf(program.text(), program.modes())
-            .or(() -> wordIn(program.text(), UNCHECKED_PLACE));
+            .or(() -> wordIn(program.text(), UNCHECKED_PLACE))
+            .or(() -> selectingInto(program.text()));
     boolean mayRunHidden =
         laxness.isEmpty()
             && program.hasOthersRights()

@@ -35,10 +35,10 @@ final class MariaDbKeys implements KeyCatalogue {
       FROM information_schema.columns WHERE%s ORDER BY ordinal_position"""
           .formatted(OF_TABLE);
 
-  private static final String UNIQUE =
+  private static final String INDEXES =
       """
       SELECT index_name, GROUP_CONCAT(LOWER(column_name) ORDER BY seq_in_index)
-      FROM information_schema.statistics WHERE non_unique = 0 AND%s GROUP BY 1"""
+      FROM information_schema.statistics WHERE%s AND non_unique = ? GROUP BY 1"""
           .formatted(OF_TABLE);
 
   private static final String FOREIGN =
@@ -114,23 +114,7 @@ final class MariaDbKeys implements KeyCatalogue {
     }
     List<String> generated =
         columns.stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).toList();
-    List<Key> keys = new ArrayList<>();
-    keys.addAll(
-        Sql.query(
-            connection,
-            UNIQUE,
-            which,
-            row ->
-                new Key(
-                    name,
-                    row.getString(1),
-                    listAt(row, 2),
-                    null,
-                    List.of(),
-                    listAt(row, 2).stream().filter(generated::contains).toList(),
-                    /* cascades= */ false,
-                    "",
-                    listAt(row, 2))));
+    List<Key> keys = new ArrayList<>(indexes(connection, name, /* areUnique= */ true, generated));
     keys.addAll(foreignKeys(connection, name));
     return List.of(
         new Table(
@@ -198,6 +182,31 @@ final class MariaDbKeys implements KeyCatalogue {
           .forEach(keys::add);
     }
     return keys;
+  }
+
+  @Override
+  public List<Key> otherIndexes(Connection connection, Name table) throws SQLException {
+    return indexes(connection, table, /* areUnique= */ false, List.of());
+  }
+
+  private static List<Key> indexes(
+      Connection connection, Name table, boolean areUnique, List<String> generated)
+      throws SQLException {
+    return Sql.query(
+        connection,
+        INDEXES,
+        List.of(table.schema(), table.name(), areUnique ? 0 : 1),
+        row ->
+            new Key(
+                table,
+                row.getString(1),
+                listAt(row, 2),
+                null,
+                List.of(),
+                listAt(row, 2).stream().filter(generated::contains).toList(),
+                /* cascades= */ !areUnique,
+                "",
+                listAt(row, 2)));
   }
 
   @Override

@@ -127,6 +127,7 @@ final class TieSearch {
     for (Key key : Sets.difference(keysBehindCascades, keys)) {
       doubtCascades(key);
     }
+    between.addAll(indexesThatMayCascade(between));
     List<Key> certain = new ArrayList<>(between);
     if (standard == Standard.PROVEN && !between.isEmpty()) {
       // A key is found only if it ties whatever the expressions of the entity's key may give.
@@ -225,6 +226,25 @@ final class TieSearch {
     boolean isDrawn =
         key.drawn().stream().anyMatch(it -> use.writes.stream().noneMatch(one -> one.mayGive(it)));
     return !hasEntity(key.table(), key.columns()) && !isDrawn && changesRows(key.table());
+  }
+
+  /** A table that cannot be seen may refer to one. That ties the updates that change its columns. */
+  private List<Key> indexesThatMayCascade(List<Key> tying) throws SQLException {
+    List<Key> found = new ArrayList<>();
+    if (!doubts.isEmpty() || declarations.coverCode() || catalogue.showsAllKeys(connection)) {
+      return found;
+    }
+    for (Name table : Sets.difference(uses.keySet(), fence)) {
+      List<String> tied = tying.stream().flatMap(key -> columnsIn(table, key).stream()).toList();
+      for (Key index : catalogue.otherIndexes(connection, table)) {
+        if (!declarations.lift(index)
+            && !tied.containsAll(index.columns())
+            && getsNewValues(table, index.columns())) {
+          found.add(index);
+        }
+      }
+    }
+    return found;
   }
 
   /** For a key that does not tie by itself. */

@@ -141,6 +141,10 @@ public record Ties(
   }
 
   static String described(Key key) {
+    if (key.parent() == null && key.cascades()) {
+      return "the index %s of %s, which may cascade to a table that cannot be seen without GRANT REFERENCES ON *.*"
+          .formatted(key.name(), key.table().name());
+    }
     return "the %s key %s of %s%s"
         .formatted(
             key.parent() == null ? "unique" : "foreign",

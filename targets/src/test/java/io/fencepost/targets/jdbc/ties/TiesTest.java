@@ -45,7 +45,10 @@ class TiesTest extends OnEachServer {
     server.execute(
         "CREATE TABLE beds (name varchar(9) PRIMARY KEY)",
         "CREATE TABLE stays (id int PRIMARY KEY, bed varchar(9), CONSTRAINT real_bed FOREIGN KEY (bed) REFERENCES beds (name))");
-    assertThat(found(MAPPED)).startsWith("GOOD").contains("real_bed").doesNotContain("WARNING");
+    // On MariaDB, a table that cannot be seen may refer to the foreign key's index.
+    String declared = "{independent_keys: ['real_bed'], " + MAPPED.substring(1);
+    assertThat(found(MAPPED)).startsWith(server.either("GOOD", "WARNING")).contains("real_bed");
+    assertThat(found(server.either(MAPPED, declared))).doesNotContain("WARNING");
   }
 
   @Test
