@@ -56,7 +56,8 @@ class SurveyTest {
   @Test
   void onlyAMajorityThatWasNotMerelyReopenedRestsOnItsDisks() {
     Answer reopened =
-        new Answer(0, 2, SETTLED, SETTLED, MEMBERS, List.of(), null, null, false, true, ByteString.EMPTY);
+        new Answer(
+            0, 2, SETTLED, SETTLED, MEMBERS, List.of(), null, null, false, true, ByteString.EMPTY);
     answers.put(A, answer(SETTLED, null, null, false));
     answers.put(B, reopened);
     assertThat(new Survey(answers, Set.of(), Set.of()).needsMarks()).isTrue();
@@ -68,6 +69,7 @@ class SurveyTest {
 
   private static Answer answer(
       Position last, @Nullable Position floor, ReplicaState.@Nullable Loss loss, boolean idle) {
-    return new Answer(0, 2, last, SETTLED, MEMBERS, List.of(), floor, loss, idle, false, ByteString.EMPTY);
+    return new Answer(
+        0, 2, last, SETTLED, MEMBERS, List.of(), floor, loss, idle, false, ByteString.EMPTY);
   }
 }

@@ -126,7 +126,9 @@ final class LogNotes {
 
   /** For a replica that has promised nothing since this start. */
   void keepWhileWaiting(int group, long history, Note note) {
-    if (keptOf(group).filter(it -> it.streak != streak || startBy(it) == Start.REOPENED).isEmpty()) {
+    if (keptOf(group)
+        .filter(it -> it.streak != streak || startBy(it) == Start.REOPENED)
+        .isEmpty()) {
       keep(group, history, note);
     }
   }

@@ -71,7 +71,9 @@ class FramesTest {
                   List.of(LATER),
                   null,
                   null,
-                  true, false, ByteString.copyFromUtf8("witnesses")),
+                  true,
+                  false,
+                  ByteString.copyFromUtf8("witnesses")),
               new Message.Answer(
                   5,
                   1,
@@ -81,7 +83,9 @@ class FramesTest {
                   List.of(),
                   Position.NONE,
                   Loss.UNBOUNDED,
-                  false, true, ByteString.copyFromUtf8("witnesses")),
+                  false,
+                  true,
+                  ByteString.copyFromUtf8("witnesses")),
               new Message.Answer(
                   5,
                   1,
@@ -91,7 +95,9 @@ class FramesTest {
                   List.of(),
                   LATE,
                   new Loss(Position.NONE),
-                  false, true, ByteString.copyFromUtf8("witnesses")))
+                  false,
+                  true,
+                  ByteString.copyFromUtf8("witnesses")))
           .map(it -> new Envelope(A, B, -7, new Restarts(ImmutableSortedMap.of(B, 2L)), it))
           .toList();
 

@@ -336,7 +336,10 @@ class DepartmentSettingsTest extends OnEachServer {
 
   /** The update is offered again, as by a courier, if its wait times out. */
   private void whileADeliveryWaits(Sql.Action action) throws SQLException {
-    Target target = connect("{statements: {write: 'CALL work()'}%s}".formatted(server.either("", ", trusted_code: ['work']")));
+    Target target =
+        connect(
+            "{statements: {write: 'CALL work()'}%s}"
+                .formatted(server.either("", ", trusted_code: ['work']")));
     var delivered =
         CompletableFuture.runAsync(
             () ->

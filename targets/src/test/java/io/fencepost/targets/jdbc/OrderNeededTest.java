@@ -453,7 +453,11 @@ class OrderNeededTest extends OnEachServer {
             new Schema(own("UPDATE t SET bed = 1 WHERE id = \\'p\\' || :entity")),
             new Schema(own("CALL p(" + piece + ", 1)"), procedure("p", upsert.formatted("who"))),
             new Schema(
-                CALL, procedure("p", server.either("SELECT lower(who) INTO who; ", "SET who = lower(who); ") + upsert.formatted("who"))),
+                CALL,
+                procedure(
+                    "p",
+                    server.either("SELECT lower(who) INTO who; ", "SET who = lower(who); ")
+                        + upsert.formatted("who"))),
             new Schema(
                 "{}",
                 trigger("fencepost_parts", upsert.formatted("coalesce(NEW.entity, OLD.entity)"))));

@@ -43,7 +43,8 @@ public final class MarkSurvey {
   }
 
   /** See {@link MarkReadings#foundElsewhere}. */
-  public synchronized void foundElsewhere(Database database, List<ShardMark> marks, long beganNanos) {
+  public synchronized void foundElsewhere(
+      Database database, List<ShardMark> marks, long beganNanos) {
     readings.foundElsewhere(database, marks, beganNanos, System.nanoTime());
   }
 

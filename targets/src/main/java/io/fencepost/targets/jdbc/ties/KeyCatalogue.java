@@ -23,7 +23,8 @@ public interface KeyCatalogue {
    *
    * @param parent what a foreign key refers to, and null for the others
    * @param drawn those of its columns for which the server draws a new value, unless one is given
-   * @param cascades whether a change of the parent's row changes or deletes this table's. Without a parent, it marks one of the {@link #otherIndexes}
+   * @param cascades whether a change of the parent's row changes or deletes this table's. Without a
+   *     parent, it marks one of the {@link #otherIndexes}
    * @param deferrable its name for {@code SET CONSTRAINTS}, or empty if it cannot be deferred
    * @param reads all the columns that decide it, those of its expressions and its condition too. It
    *     has {@link #ANY_ROW} if even a row of nulls can be in another's way

@@ -228,7 +228,9 @@ final class TieSearch {
     return !hasEntity(key.table(), key.columns()) && !isDrawn && changesRows(key.table());
   }
 
-  /** A table that cannot be seen may refer to one. That ties the updates that change its columns. */
+  /**
+   * A table that cannot be seen may refer to one. That ties the updates that change its columns.
+   */
   private List<Key> indexesThatMayCascade(List<Key> tying) throws SQLException {
     List<Key> found = new ArrayList<>();
     if (!doubts.isEmpty() || declarations.coverCode() || catalogue.showsAllKeys(connection)) {
