@@ -223,8 +223,12 @@ final class BenchCommand implements Callable<Integer> {
             .addNodeOptions(List.of("-XX:+AlwaysPreTouch"))
             .addNodeOptions(nodeOptions);
     Workload workload = workload();
+    int nodeCores = workload.stress().nodeCores();
+    if (nodeCores > 0) {
+      nodes.environment(NodeConfinement.divide(workload.nodes(), nodeCores));
+    }
     Optional<LocalNodes.Cores> cores =
-        noPinning || workload.nodes() != Workload.USUAL_NODES
+        noPinning || nodeCores > 0 || workload.nodes() != Workload.USUAL_NODES
             ? Optional.empty()
             : BenchCores.suiting(workload.scaled(scale));
     Subject subject = machines.givenNodes().orElse(new LocalNodes(nodes, cores));
@@ -274,7 +278,7 @@ final class BenchCommand implements Callable<Integer> {
   private void checkFits(Workload workload) {
     if (workload.shapesItsCluster() && (peer != null || machines.givenNodes().isPresent())) {
       throw misuse(
-          "nodes, round_trip_ms and write are for a cluster that bench starts on this machine");
+          "nodes, node_cores, round_trip_ms and write are for a cluster that bench starts on this machine");
     }
     if (peer != null && workload.traffic().stream().anyMatch(it -> it.events().max() > 0)) {
       throw misuse("a peer takes no events");

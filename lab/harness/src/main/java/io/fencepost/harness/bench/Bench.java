@@ -55,7 +55,7 @@ public record Bench(
         run.prepare();
         RateSearch.Result search = holdSeconds > 0 ? run.findRate(holdSeconds, firstRate) : null;
         if (search == null) {
-          run.play(scaled);
+          run.play(scaled.stress().inCapacities() ? scaled.atCapacity(run.findCapacity()) : scaled);
         }
         subject.trafficEnded();
         Report report = run.check(scale, machine, search);

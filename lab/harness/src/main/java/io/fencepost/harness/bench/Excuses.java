@@ -69,7 +69,7 @@ final class Excuses {
   private static boolean disturbs(Fault fault, TrafficStream stream) {
     return fault.database() == null
         && fault.hasVictim()
-        && (fault.kind() != Fault.Kind.SLOW
+        && (!fault.kind().onlyDelays()
             || (long) DELAYS_TO_SPARE * fault.delayMillis() > stream.timeoutMillis());
   }
 

@@ -7,12 +7,14 @@ import io.fencepost.harness.check.Rule;
 import io.fencepost.harness.check.Verdict;
 import io.fencepost.harness.crew.StolenTime;
 import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Stress;
 import io.fencepost.harness.workload.WriteIds;
 import io.fencepost.protocol.Charter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Works out a report's figures from a recording. */
 final class Figures {
@@ -22,6 +24,7 @@ final class Figures {
   record Sums(
       List<StreamFigures.Sums> streams,
       List<FaultFigures.Sums> faults,
+      Course.Sums course,
       Waits.Packed lateness,
       long untimedFailures,
       long preloadFailures) {}
@@ -29,6 +32,7 @@ final class Figures {
   private final Recording recording;
   private final List<StreamFigures> streams = new ArrayList<>();
   private final FaultFigures faults;
+  private final Course course;
   private final Waits lateness = new Waits();
   private long untimedFailures;
   private long preloadFailures;
@@ -37,6 +41,7 @@ final class Figures {
   Figures(Recording recording, Charter charter) {
     this.recording = recording;
     this.faults = new FaultFigures(recording, charter);
+    this.course = new Course(recording);
     Draws draws = new Draws(recording.workload());
     for (var stream : recording.workload().traffic()) {
       streams.add(new StreamFigures(stream, recording, draws, charter));
@@ -55,6 +60,7 @@ final class Figures {
     return new Sums(
         streams.stream().map(StreamFigures::sums).toList(),
         faults.sums(),
+        course.sums(),
         lateness.packed(),
         untimedFailures,
         preloadFailures);
@@ -65,6 +71,7 @@ final class Figures {
       streams.get(i).add(share.streams().get(i));
     }
     share.faults().forEach(faults::add);
+    course.add(share.course());
     lateness.add(share.lateness());
     untimedFailures += share.untimedFailures();
     preloadFailures += share.preloadFailures();
@@ -85,6 +92,16 @@ final class Figures {
 
   List<Report.Fault> faults() {
     return faults.report();
+  }
+
+  /** Null for a workload that neither measures its capacity nor has limits. */
+  Report.@Nullable Stress stress(@Nullable Long capacity) {
+    return isStressed() ? new LimitCheck(recording, course, faults(), capacity).report() : null;
+  }
+
+  private boolean isStressed() {
+    Stress stress = recording.workload().stress();
+    return stress.inCapacities() || !stress.limits().isEmpty();
   }
 
   Report.Generator generator(double cores, double busiestThread) {
@@ -119,6 +136,11 @@ final class Figures {
     faults.add(operation);
     if (recording.isTimed(operation)) {
       streams.get(WriteIds.stream(operation.id())).add(operation);
+      if (isStressed()
+          && Recording.isLastRun(operation)
+          && !StreamFigures.isCountedApart(operation)) {
+        course.add(operation);
+      }
       if (operation.run() == 0) {
         lateness.add(operation.beganMicros() - operation.dueMicros());
       }

@@ -8,6 +8,7 @@ import io.fencepost.harness.peer.PeerPlace;
 import io.fencepost.harness.peer.PeerServers;
 import io.fencepost.harness.rate.RateSearch;
 import io.fencepost.harness.workload.SteadyTraffic;
+import io.fencepost.harness.workload.Stress;
 import io.fencepost.harness.workload.TrafficStream;
 import io.fencepost.harness.workload.Workload;
 import java.io.IOException;
@@ -78,6 +79,9 @@ public record PeerBench(
   private void check(Workload scaled) {
     if (!scaled.faults().isEmpty()) {
       throw unable("\"faults\"");
+    }
+    if (!scaled.stress().equals(Stress.NONE)) {
+      throw unable("\"rate_unit\", \"node_cores\" or \"limits\"");
     }
     for (TrafficStream stream : scaled.traffic()) {
       if (stream.stallShare() > 0 || stream.abandonShare() > 0) {

@@ -117,6 +117,7 @@ final class PeerRun implements AutoCloseable {
         Map.of(),
         /* plainJdbc= */ Map.of(),
         List.of(),
+        /* stress= */ null,
         /* growth= */ null,
         new Report.Nodes(
             Math.round(serversCpuNanos / 100.0 / Math.max(1, figures.completed())) / 10.0,

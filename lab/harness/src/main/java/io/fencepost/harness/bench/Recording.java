@@ -4,6 +4,7 @@ import io.fencepost.harness.check.Circumstances;
 import io.fencepost.harness.check.Operation;
 import io.fencepost.harness.check.Operation.Outcome;
 import io.fencepost.harness.fault.InjectedFault;
+import io.fencepost.harness.workload.Limit;
 import io.fencepost.harness.workload.Workload;
 import io.fencepost.harness.workload.WriteIds;
 import java.util.List;
@@ -28,6 +29,16 @@ record Recording(
   boolean isTimed(Operation operation) {
     return operation.dueMicros() >= zeroMicros
         && WriteIds.stream(operation.id()) != WriteIds.PRELOAD;
+  }
+
+  /** Whether one of the workload's own limits says how many may fail at this operation's time. */
+  boolean limitsFailuresOf(Operation operation) {
+    return workload.stress().limits().stream()
+        .anyMatch(
+            limit ->
+                limit.measure() == Limit.Measure.FAILED
+                    && micros(limit.fromSeconds()) <= operation.dueMicros()
+                    && operation.dueMicros() < micros(limit.untilSeconds()));
   }
 
   /** False for a run of an update's function that another run followed. */

@@ -8,6 +8,8 @@ import io.fencepost.harness.check.Verdict;
 import io.fencepost.harness.crew.StolenTime;
 import io.fencepost.harness.rate.RateSearch;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +32,7 @@ public record Report(
     Map<String, Database> databases,
     Map<String, Map<Integer, Long>> plainJdbc,
     List<Fault> faults,
+    @Nullable Stress stress,
     @Nullable Growth growth,
     Nodes nodes,
     Generator generator,
@@ -104,6 +107,34 @@ public record Report(
       String target,
       List<String> victims,
       long unavailableMs) {}
+
+  /** For a workload with a {@code rate_unit} or {@code limits}. */
+  public record Stress(@Nullable Long capacity, List<Span> course, List<Limit> limits) {}
+
+  /** All streams together. {@code answered} counts by the time of the answer, the rest by due. */
+  public record Span(
+      int from,
+      int until,
+      long offered,
+      long answered,
+      long failed,
+      long unknown,
+      @Nullable Double p99Ms) {}
+
+  public record Limit(
+      String measure, double from, double until, double limit, double measured, boolean held) {
+    @Override
+    public String toString() {
+      return "%s from %.0f to %.0f s was %s, against a limit of %s"
+          .formatted(measure, from, until, brief(measured), brief(limit));
+    }
+
+    private static String brief(double number) {
+      return number >= INFINITE_MILLIS
+          ? "inf"
+          : new BigDecimal(number, new MathContext(3)).stripTrailingZeros().toPlainString();
+    }
+  }
 
   /** The cluster after its last {@code add_node}. */
   public record Growth(int nodes, int shards, @Nullable Double balancedAt) {}

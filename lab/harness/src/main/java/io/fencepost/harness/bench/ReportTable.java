@@ -28,6 +28,9 @@ public final class ReportTable {
     if (!report.faults().isEmpty()) {
       sections.add(faults(report));
     }
+    if (report.stress() != null) {
+      sections.add(stress(report.stress()));
+    }
     sections.add(resources(report));
     if (report.rateSteps() != null) {
       sections.add(search(report.rateSteps(), report.highestRate()));
@@ -179,6 +182,30 @@ public final class ReportTable {
               fault.unavailableMs()));
     }
     return table(rows) + (report.growth() == null ? "" : "\n" + growth(report.growth()));
+  }
+
+  private static String stress(Report.Stress stress) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(row("seconds", "offered/s", "answered/s", "failed", "unknown", "p99 ms"));
+    for (Report.Span span : stress.course()) {
+      int seconds = span.until() - span.from();
+      rows.add(
+          row(
+              span.from() + " to " + span.until(),
+              span.offered() / seconds,
+              span.answered() / seconds,
+              span.failed() == 0 ? null : span.failed(),
+              span.unknown() == 0 ? null : span.unknown(),
+              span.p99Ms()));
+    }
+    StringBuilder text = new StringBuilder(table(rows));
+    if (stress.capacity() != null) {
+      text.append("\nCapacity:  ").append(cell(stress.capacity())).append(" a second");
+    }
+    for (Report.Limit limit : stress.limits()) {
+      text.append(limit.held() ? "\nHeld:      " : "\nMISSED:    ").append(limit);
+    }
+    return text.toString();
   }
 
   private static String growth(Report.Growth growth) {

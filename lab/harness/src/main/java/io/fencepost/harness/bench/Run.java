@@ -7,6 +7,7 @@ import io.fencepost.harness.check.Circumstances.Outage;
 import io.fencepost.harness.check.HistoryClock;
 import io.fencepost.harness.check.Rule;
 import io.fencepost.harness.check.Verdict;
+import io.fencepost.harness.crew.Background;
 import io.fencepost.harness.crew.Crew;
 import io.fencepost.harness.crew.Effort;
 import io.fencepost.harness.crew.Played;
@@ -50,6 +51,7 @@ final class Run implements AutoCloseable {
   private long nodesCpuNanos;
   private Effort effort = Effort.NONE;
   private StolenTime stolen = StolenTime.NONE;
+  private @Nullable Long capacity;
   private boolean drained = true;
 
   Run(Workload workload, Subject.Deployment cluster, Crew crew, Progress progress) {
@@ -102,8 +104,28 @@ final class Run implements AutoCloseable {
                         stolen.meanCores())));
   }
 
+  /** In operations a second. Every machine that sends load has an even share of the callers. */
+  long findCapacity() throws InterruptedException {
+    begin(Capacity.trial(round.workload()));
+    Round trial = round;
+    var watching = Background.call(() -> Capacity.watch(trial, crew.own().tally()));
+    playRound();
+    long found = watching.join() * crew.senders();
+    if (found == 0 || !drained) {
+      throw new IllegalStateException("the cluster did not work while its capacity was measured");
+    }
+    progress.note("Capacity: %,d a second".formatted(found));
+    capacity = found;
+    return found;
+  }
+
   /** Sends the traffic, and waits for the queues to drain. */
   void play(Workload workload) throws InterruptedException {
+    begin(workload);
+    playRound();
+  }
+
+  private void begin(Workload workload) {
     // A round's streams are numbered on from the earlier ones, so that no id comes twice.
     int firstStream = streams.size();
     streams.addAll(workload.traffic());
@@ -115,10 +137,16 @@ final class Run implements AutoCloseable {
             workload.withTraffic(workload.warmupSeconds(), workload.durationSeconds(), streams),
             firstStream,
             zeroMicros);
+  }
+
+  private void playRound() throws InterruptedException {
+    long zeroMicros = round.zeroMicros();
     CompletableFuture<Played> playing = crew.play(round);
     Timeline growing = cluster.growth().start(round);
     Timeline switching = VariantSwitch.start(round);
-    faults.addAll(FaultsByHand.announce(cluster.byHand(), round, progress));
+    faults.addAll(
+        FaultsByHand.announce(
+            round.workload().faults().isEmpty() ? List.of() : cluster.byHand(), round, progress));
     LiveFigures live = new LiveFigures(crew.own().tally(), status);
     progress.begin(here("Warming up"), () -> live.traffic(zeroMicros));
     sleepUntil(zeroMicros, playing);
@@ -169,15 +197,18 @@ final class Run implements AutoCloseable {
     Optional<Charter> grown = cluster.growth().charter();
     DividedCheck checked = DividedCheck.of(crew, recording, grown.orElse(cluster.charter()));
     Figures figures = checked.figures();
+    Report.Stress stress = figures.stress(capacity);
+    Verdict verdict = withHalts(checked.verdict());
     return new Report(
         workload.name(),
         /* peer= */ null,
         scale,
-        withHalts(checked.verdict()),
+        stress == null ? verdict : LimitCheck.addMisses(stress, verdict),
         figures.streams(stolen),
         checked.databases(),
         drained ? plainJdbc(workload) : Map.of(),
         figures.faults(),
+        stress,
         grown.map(charter -> cluster.growth().report(charter, round.zeroMicros())).orElse(null),
         nodes(figures.completed()),
         figures.generator(cores(effort.cpuNanos()), cores(effort.busiestThreadNanos())),

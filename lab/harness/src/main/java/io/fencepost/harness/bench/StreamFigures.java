@@ -159,7 +159,7 @@ final class StreamFigures {
     if (operation.outcome() != Outcome.SUCCEEDED) {
       failures.merge(
           operation.endedMicros() == 0 ? "NO_ANSWER" : operation.code().name(), 1L, Long::sum);
-      excused += excuses.cover(operation) ? 1 : 0;
+      excused += excuses.cover(operation) || recording.limitsFailuresOf(operation) ? 1 : 0;
     } else {
       answered.addTo(window(operation.endedMicros()), 1);
     }

@@ -23,6 +23,7 @@ public enum Rule {
   HEALTHY_DATABASE_DELAYED,
   LAG_MISREPORTED,
   TOO_MANY_FAILURES,
+  LIMIT_MISSED,
   STOPPED_BY_ITSELF;
 
   public String label() {

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * process with another.
  */
 public final class LocalCluster implements AutoCloseable {
+  /** In a process's environment, it names the only cores that the process may use. */
+  public static final String CORES_VARIABLE = "FENCEPOST_LAB_CORES";
+
   // Generous, because dozens of JVMs may be starting on two cores.
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
   private static final Duration EXIT_LIMIT = Duration.ofSeconds(20);

@@ -47,6 +47,10 @@ final class Processes {
     if (!detached) {
       command.addAll(List.of("setpriv", "--pdeathsig", "KILL"));
     }
+    if (environment.containsKey(LocalCluster.CORES_VARIABLE)) {
+      command.addAll(
+          List.of("taskset", "--cpu-list", environment.get(LocalCluster.CORES_VARIABLE)));
+    }
     // Set last, so that a preloaded library gets into the JVM alone.
     command.add("env");
     environment.forEach((name, value) -> command.add(name + "=" + value));

@@ -3,6 +3,7 @@ package io.fencepost.harness.crew;
 import static io.fencepost.harness.check.HistoryClock.nowMicros;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.net.HostAndPort;
 import com.sun.management.OperatingSystemMXBean;
 import io.fencepost.harness.check.AuditTable;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** This machine's part in a benchmark: the processes that it starts, their faults, its traffic. */
@@ -111,8 +113,14 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
       }
     }
     spec.serverMemoryMegabytes(serverMemoryMegabytes(workload));
-    LocalCluster started =
-        LocalCluster.start(folder, spec.environment(rigging::environment).build());
+    Function<String, Map<String, String>> given = spec.build().environment();
+    spec.environment(
+        name ->
+            ImmutableMap.<String, String>builder()
+                .putAll(given.apply(name))
+                .putAll(rigging.environment(name))
+                .buildOrThrow());
+    LocalCluster started = LocalCluster.start(folder, spec.build());
     cluster = started;
     for (ClusterProcess database : started.databases()) {
       if (readyMade.contains(database.name())) {

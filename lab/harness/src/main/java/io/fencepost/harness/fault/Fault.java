@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param forSeconds absent if the fault lasts until the timed traffic ends
  * @param target {@code leader}, {@code follower}, {@code node:N}, {@code all} or {@code
  *     database:NAME}; empty for {@code add_node} and {@code backup}
+ * @param delayMillis for {@code steal}, the length of a burst
  */
 public record Fault(
     double atSeconds,
@@ -35,6 +36,7 @@ public record Fault(
     PAUSE(null),
     ISOLATE("one_way"),
     SLOW("delay_ms"),
+    STEAL("burst_ms"),
     WIPE(null),
     ROLLBACK("age");
 
@@ -47,6 +49,10 @@ public record Fault(
     /** The name in workload files and reports. */
     public String label() {
       return name().toLowerCase(Locale.ROOT);
+    }
+
+    public boolean onlyDelays() {
+      return this == SLOW || this == STEAL;
     }
 
     private static Kind labelled(String label) {
@@ -83,6 +89,7 @@ public record Fault(
         "\"%s\" cannot be done to a database; use kill, power_loss, pause or slow"
             .formatted(kind.label()));
     require(kind != Kind.SLOW || delayMillis > 0, "\"slow\" needs a \"delay_ms\" above 0");
+    require(kind != Kind.STEAL || delayMillis > 0, "\"steal\" needs a \"burst_ms\" above 0");
     require(kind != Kind.ROLLBACK || ageSeconds > 0, "\"rollback\" needs an \"age\" above 0");
   }
 
@@ -102,13 +109,14 @@ public record Fault(
     require(
         !json.has("one_way") || json.get("one_way").isBoolean(),
         "a fault's \"one_way\" must be true or false");
+    String delayKey = kind == Kind.STEAL ? "burst_ms" : "delay_ms";
     return new Fault(
         number(json, "at"),
         kind,
         json.path("target").asText(),
         json.has("for") ? number(json, "for") : null,
         json.path("one_way").asBoolean(),
-        json.has("delay_ms") ? (int) number(json, "delay_ms") : 0,
+        json.has(delayKey) ? (int) number(json, delayKey) : 0,
         json.has("age") ? number(json, "age") : 0);
   }
 

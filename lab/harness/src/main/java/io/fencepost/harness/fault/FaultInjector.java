@@ -213,6 +213,7 @@ public final class FaultInjector implements AutoCloseable {
       case PAUSE -> victim.pause();
       case ISOLATE -> rigged.isolate(victim.name(), fault.oneWay());
       case SLOW -> rigged.network().slow(victim.name(), fault.delayMillis());
+      case STEAL -> Thief.rob(victim, fault.delayMillis());
       case WIPE -> victim.wipe();
       // A node that was added after the copies were taken had no data then.
       case ROLLBACK -> victim.tamper(rollbacks.getOrDefault(victim.name(), Folders::delete));

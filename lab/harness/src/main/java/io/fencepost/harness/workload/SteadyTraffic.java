@@ -13,6 +13,9 @@ public record SteadyTraffic(Workload workload) {
 
   /** Throws {@link IllegalArgumentException} unless the workload is steady. */
   public static void check(Workload workload) {
+    if (workload.stress().inCapacities() || !workload.stress().limits().isEmpty()) {
+      throw new IllegalArgumentException("A highest rate needs no rate_unit and no limits");
+    }
     if (!workload.faults().isEmpty()
         || workload.traffic().size() > MOST_STREAMS
         || !workload.traffic().stream().allMatch(stream -> isSteady(stream, workload))) {

@@ -42,13 +42,28 @@ public record TrafficStream(
     return varied(factor, keys, fromSeconds, untilSeconds);
   }
 
+  /** The same operations in a closed loop. */
+  public TrafficStream byWriters(int count, double from, double until) {
+    return with(0, count, 0, keys, from, until);
+  }
+
   TrafficStream varied(double factor, Keys otherKeys, double from, double until) {
+    return with(rate * factor, writers, burst, otherKeys, from, until);
+  }
+
+  private TrafficStream with(
+      double otherRate,
+      int otherWriters,
+      int otherBurst,
+      Keys otherKeys,
+      double from,
+      double until) {
     return new TrafficStream(
         name,
         op,
-        rate * factor,
-        writers,
-        burst,
+        otherRate,
+        otherWriters,
+        otherBurst,
         otherKeys,
         touches,
         bytes,

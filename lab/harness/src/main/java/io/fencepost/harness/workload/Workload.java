@@ -29,6 +29,7 @@ public record Workload(
     double durationSeconds,
     List<TrafficStream> traffic,
     List<Fault> faults,
+    Stress stress,
     Variants variants) {
 
   /**
@@ -109,6 +110,7 @@ public record Workload(
   /** Whether it says anything about the cluster that only the one who starts that can arrange. */
   public boolean shapesItsCluster() {
     return nodes != USUAL_NODES
+        || stress.nodeCores() > 0
         || !roundTrips.equals(RoundTrips.NONE)
         || databases.stream().anyMatch(it -> it.writing() != Writing.PARTS);
   }
@@ -135,9 +137,22 @@ public record Workload(
         databases,
         warmupSeconds,
         durationSeconds,
-        traffic.stream().map(stream -> stream.scaled(factor)).toList(),
+        stress.inCapacities() ? traffic : traffic.stream().map(it -> it.scaled(factor)).toList(),
         faults,
+        stress,
         variants);
+  }
+
+  /**
+   * Turns rates that are shares of a capacity into operations a second. The cluster is warm by
+   * then, so the warm-up begins with the earliest stream.
+   */
+  public Workload atCapacity(long perSecond) {
+    double earliest = traffic.stream().mapToDouble(TrafficStream::fromSeconds).min().orElseThrow();
+    return withTraffic(
+        Math.max(0, -earliest),
+        durationSeconds,
+        traffic.stream().map(stream -> stream.scaled((double) perSecond)).toList());
   }
 
   public Workload withTraffic(double warmup, double duration, List<TrafficStream> streams) {
@@ -156,6 +171,7 @@ public record Workload(
         duration,
         List.copyOf(streams),
         faults,
+        stress,
         variants);
   }
 
@@ -184,6 +200,7 @@ public record Workload(
         durationSeconds,
         traffic,
         List.copyOf(otherFaults),
+        stress,
         otherVariants);
   }
 }

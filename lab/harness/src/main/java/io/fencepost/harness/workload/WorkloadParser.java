@@ -5,6 +5,7 @@ import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.PortBlock;
 import io.fencepost.harness.fault.Fault;
 import io.fencepost.harness.fault.RoundTrips;
+import io.fencepost.harness.workload.Limit.Measure;
 import io.fencepost.harness.workload.TrafficStream.Op;
 import io.fencepost.harness.workload.Workload.Database;
 import io.fencepost.harness.workload.Workload.Writing;
@@ -20,6 +21,7 @@ final class WorkloadParser {
 
   private static final int MAX_CALLERS = 1_000_000;
   private static final int MAX_ROUND_TRIP_MILLIS = 1_000;
+  private static final int MAX_NODE_CORES = 1_024;
   private static final int MAX_EVENTS = 16;
   private static final int MAX_DATABASES = 500;
   private static final int MAX_SECONDS = 7 * 24 * 3600;
@@ -70,7 +72,10 @@ final class WorkloadParser {
             "warmup",
             "duration",
             "traffic",
-            "faults");
+            "faults",
+            "rate_unit",
+            "node_cores",
+            "limits");
     entities = file.whole("entities", 1, MAX_ENTITIES);
     warmupSeconds = file.number("warmup", 0, MAX_SECONDS, 0);
     durationSeconds = file.number("duration", 0.1, MAX_SECONDS);
@@ -109,6 +114,7 @@ final class WorkloadParser {
         durationSeconds,
         List.copyOf(traffic),
         faults(),
+        new Stress(isInCapacities(), file.whole("node_cores", 1, MAX_NODE_CORES, 0), limits()),
         Variants.NONE);
   }
 
@@ -273,6 +279,34 @@ final class WorkloadParser {
         hot,
         keys.whole("skip", 0, (hot > 0 ? hot : entities) - 1, 0),
         keys.number("shift_every", 0.001, MAX_SECONDS, 0));
+  }
+
+  private boolean isInCapacities() {
+    if (file.has("rate_unit") && !file.text("rate_unit").equals("capacity")) {
+      throw file.error("rate_unit", "must be capacity; leave it out for operations a second");
+    }
+    return file.has("rate_unit");
+  }
+
+  private List<Limit> limits() {
+    if (!file.has("limits")) {
+      return List.of();
+    }
+    String[] keys =
+        Stream.concat(Stream.of("from", "until"), Stream.of(Measure.values()).map(Measure::label))
+            .toArray(String[]::new);
+    int end = (int) Math.ceil(durationSeconds);
+    List<Limit> limits = new ArrayList<>();
+    for (Fields entry : file.objects("limits", keys)) {
+      int from = entry.whole("from", 0, end - 1, 0);
+      int until = entry.whole("until", from + 1, end, end);
+      for (Measure measure : Measure.values()) {
+        if (entry.has(measure.label())) {
+          limits.add(new Limit(measure, entry.number(measure.label(), 0, 1e9), from, until));
+        }
+      }
+    }
+    return List.copyOf(limits);
   }
 
   private List<Fault> faults() {

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,14 +36,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Times here are milliseconds from the end of the warm-up. */
 class FiguresTest {
-  private static final Workload WORKLOAD =
-      Workload.parse(
-          """
+  private static final String FILE =
+      """
           {"name": "w", "seed": 1, "entities": 1, "clients": 1000, "warmup": 1, "duration": 10,
            "databases": [{"name": "records"}],
            "traffic": [{"name": "s", "op": "update", "rate": 10, "keys": {"hot": 1},
                         "touches": [1, 1], "bytes": [1, 1], "lease_ms": 500}]}
-          """);
+          """;
+  private static final Workload WORKLOAD = Workload.parse(FILE);
   private static final Charter ONE_SHARD =
       Charter.newBuilder()
           .addShards(
@@ -207,6 +208,41 @@ class FiguresTest {
     assertThat(peak.replicaBytes()).isCloseTo(18e9, withinPercentage(25));
     assertThat(DiskNeed.warning("It", peak.replicaBytes(), 8L << 30)).isPresent();
     assertThat(DiskNeed.warning("It", DiskNeed.of(WORKLOAD).replicaBytes(), 1 << 20)).isEmpty();
+  }
+
+  /**
+   * Ten operations a second take 10 ms until the fault at 4 s. From then on they take 5 s, but for
+   * one that is refused and one whose outcome is unknown.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "until": 4, "goodput": 1                 | 20 | 1      | true
+          "goodput": 0.8                           | 20 | 0.2    | false
+          "from": 9, "goodput": 0.8                | 5  | 2      | true
+          "until": 4, "failed": 0                  | 20 | 0      | true
+          "failed": 0.01                           | 20 | 0.02   | false
+          "unknown": 0.01                          | 20 | 0.01   | true
+          "from": 4, "until": 9, "p99_ms": 1000    | 20 | 5000   | false
+          "from": 4, "until": 9, "p99_times": 1.5  | 20 | 500    | false
+          "unavailable_ms": 6000                   | 20 | 5000   | true
+          "status": 0.95                           | 20 | 0      | false
+          """)
+  void aLimitIsJudgedInItsOwnTime(String limit, long capacity, double measured, boolean held) {
+    workload = Workload.parse(FILE.replace("\"seed\"", "\"limits\": [{" + limit + "}], \"seed\""));
+    inject(Fault.Kind.KILL, "all", 4000, 9000);
+    for (int due = 0; due < 9800; due += 100) {
+      save(begin(Conduct.NORMAL, due, due), due, due + (due < 4000 ? 10 : 5000));
+    }
+    fail(Code.BUSY, 9800, 9801);
+    begin(Conduct.NORMAL, 9900, 9900);
+
+    Report.Stress stress = Objects.requireNonNull(figures().stress(capacity));
+
+    assertThat(stress.limits().get(0).measured()).isCloseTo(measured, withinPercentage(1));
+    assertThat(LimitCheck.addMisses(stress, new Verdict(0, 0, 0, List.of())).ok()).isEqualTo(held);
   }
 
   private void inject(Fault.Kind kind, String target, int from, int until) {

@@ -74,6 +74,7 @@ class WorkloadTest {
           "weight": 3    | "weight": 3, "kind": "oracle"   | "oracle" is not postgres or mariadb
           "weight": 3    | "weight": 3, "options": {}      | databases[0].options needs a department's schema
           "weight": 1    | "weight": 1, "kind": "mariadb", "write": "ward" | for only one database
+          "seed": 1      | "seed": 1, "limits": [{"until": 21}] | limits[0].until must be
           "kill"         | "add_node"                      | "add_node" takes no "target"
           "kill"         | "explode"                       | explode
           database:lab-2 | database:lab                    | faults[0] names lab,

@@ -1,0 +1,56 @@
+package io.fencepost.harness.bench;
+
+import static io.fencepost.harness.check.HistoryClock.nowMicros;
+
+import io.fencepost.harness.check.HistoryClock;
+import io.fencepost.harness.crew.Round;
+import io.fencepost.harness.traffic.Tally;
+import io.fencepost.harness.workload.TrafficStream;
+import io.fencepost.harness.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Measures the most that a cluster completes in a second. Its callers wait for their answers, so
+ * that the measuring cannot bring on the collapse which the run is to look for.
+ */
+final class Capacity {
+  /**
+   * Too few leave a large cluster idle, and too many wait so long at a small one that it refuses.
+   */
+  private static final List<Integer> WRITERS = List.of(128, 512, 2048);
+
+  private static final int WARMING_WRITERS = 256;
+  private static final double STEP_SECONDS = 4;
+  private static final double SETTLE_SECONDS = 1;
+
+  private Capacity() {}
+
+  /** The first stream's operations, from more and more writers, after the workload's warm-up. */
+  static Workload trial(Workload workload) {
+    TrafficStream first = workload.traffic().get(0);
+    List<TrafficStream> steps = new ArrayList<>();
+    steps.add(first.byWriters(WARMING_WRITERS, -workload.warmupSeconds(), 0));
+    double fromSeconds = 0;
+    for (int writers : WRITERS) {
+      steps.add(first.byWriters(writers, fromSeconds, fromSeconds + STEP_SECONDS));
+      fromSeconds += STEP_SECONDS;
+    }
+    return workload.withTraffic(workload.warmupSeconds(), fromSeconds, steps).withFaults(List.of());
+  }
+
+  /** Watches the {@link #trial} as it runs, and gives its best step's operations a second. */
+  static long watch(Round trial, Tally tally) throws InterruptedException {
+    long best = 0;
+    for (int step = 0; step < WRITERS.size(); step++) {
+      long beganMicros = trial.zeroMicros() + (long) (step * STEP_SECONDS * 1e6);
+      HistoryClock.sleepUntil(beganMicros + (long) (SETTLE_SECONDS * 1e6));
+      long fromMicros = nowMicros();
+      long before = tally.completed();
+      HistoryClock.sleepUntil(beganMicros + (long) (STEP_SECONDS * 1e6));
+      long micros = Math.max(1, nowMicros() - fromMicros);
+      best = Math.max(best, (tally.completed() - before) * 1_000_000 / micros);
+    }
+    return best;
+  }
+}
