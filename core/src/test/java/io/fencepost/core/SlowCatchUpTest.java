@@ -196,6 +196,26 @@ class SlowCatchUpTest {
   }
 
   @Test
+  void aCrowdOfLiveUpdatesThatHaveBacklogsHoldsUpNoneThatHasNot() {
+    pause(true);
+    pileUp();
+    pileUp();
+    shard.delayAnswers("pharmacy", ofSeconds(1));
+    pause(false);
+    shard.pass(ofMillis(1_500));
+    for (int n = 0; n < BACKLOG; n++) {
+      write("old/" + n);
+    }
+    shard.pass(ofMillis(500));
+
+    write("without a backlog");
+    shard.pass(ofSeconds(4));
+
+    assertThat(shard.pharmacyQueue().getPending()).isGreaterThan(BACKLOG);
+    assertThat(shard.delivered().contains("without a backlog")).isTrue();
+  }
+
+  @Test
   void theBacklogFillsFourBatchesButLeavesAPlaceWhileLiveUpdatesCome() {
     pause(true);
     pileUp();

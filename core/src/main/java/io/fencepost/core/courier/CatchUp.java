@@ -16,6 +16,9 @@ final class CatchUp {
   private static final int MAX_NAMED_CHAINS = 1_000;
   private static final int MAX_ENTRIES_IN_HAND = 8 * Batch.MAX_ENTRIES;
 
+  /** One batch is in flight, and an update without backlog waits behind the rest. */
+  private static final int MAX_ENTRIES_OUT_OF_TURN = 2 * Batch.MAX_ENTRIES;
+
   /** The sweep leaves room in hand for live updates. */
   private static final int MAX_ENTRIES_IN_HAND_TO_SWEEP = 5 * Batch.MAX_ENTRIES;
 
@@ -85,11 +88,19 @@ final class CatchUp {
    * @param onlyLive whether the rest of the backlog is left to the {@link CommitOrder}
    */
   void fetchIfDue(long nowNanos, boolean mayBeDown, boolean onlyLive) {
-    if (chains.isFetching() || chains.fetchedEntries() >= MAX_ENTRIES_IN_HAND) {
+    if (chains.isFetching()) {
       return;
     }
-    int bytes = fetchBudget.roomToRead(queue.bytes(), chains.fetchedBytes(), mayBeDown);
+    boolean hasRoom =
+        chains.fetchedEntries() < (onlyLive ? MAX_ENTRIES_OUT_OF_TURN : MAX_ENTRIES_IN_HAND);
+    int bytes =
+        hasRoom ? fetchBudget.roomToRead(queue.bytes(), chains.fetchedBytes(), mayBeDown) : 0;
+    List<Chain> named = new ArrayList<>(chains.nextToRead(Wait.LOOK, MAX_NAMED_CHAINS));
+    int onlyAsking = named.size();
     if (bytes == 0) {
+      if (onlyAsking > 0) {
+        fetch(named, onlyAsking, /* sweepEntries= */ 0, /* bytes= */ 1);
+      }
       return;
     }
     boolean wantsBacklog =
@@ -98,8 +109,6 @@ final class CatchUp {
             && chains.readyForUsual() < shareOfBatch()
             && chains.ready() < MAX_READY_TO_SWEEP;
     int allowance = wantsBacklog ? pace.allowance() : 0;
-    List<Chain> named = new ArrayList<>(chains.nextToRead(Wait.LOOK, MAX_NAMED_CHAINS));
-    int onlyAsking = named.size();
     named.addAll(chains.nextToRead(Wait.LIVE_READ, withinCap(MAX_NAMED_CHAINS, /* sharers= */ 1)));
     named.addAll(chains.nextToRead(Wait.BACKLOG_READ, Math.min(allowance, MAX_NAMED_CHAINS)));
     boolean sweeps =

@@ -26,6 +26,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Chains {
   private static final int MAX_CHAINS = 20_000;
+
+  /**
+   * Beside those, live chains that wait for their backlogs to be read. They hold next to nothing.
+   */
+  private static final int MAX_LIVE_READS = 40_000;
+
+  /** With so many of those, a new chain is first asked whether it has any backlog. */
+  private static final int CROWD_OF_LIVE_READS = 1_000;
+
   private static final int MAX_TURN_TOKENS = 50_000;
   private static final int FETCH_GROWTH = 8;
 
@@ -67,6 +76,7 @@ final class Chains {
   private boolean fetching;
   private long fetchedEntries;
   private long fetchedBytes;
+  private long lentEntries;
 
   Chains(ApplyQueue queue, SentTokens sentTokens) {
     this.sentTokens = sentTokens;
@@ -107,8 +117,9 @@ final class Chains {
     return fetching;
   }
 
+  /** Without those that are lent, which the merger bounds. */
   long fetchedEntries() {
-    return fetchedEntries;
+    return Math.max(0, fetchedEntries - lentEntries);
   }
 
   long fetchedBytes() {
@@ -155,6 +166,11 @@ final class Chains {
   void lend(Chain chain, QueueEntry entry, Loan loan) {
     turns.remove(chain);
     loan.add(chain, entry);
+    lentEntries++;
+  }
+
+  void gotBack(int entries) {
+    lentEntries -= entries;
   }
 
   /** It must then be told of the read, by {@link #fetched}. */
@@ -178,7 +194,7 @@ final class Chains {
   void takeUpLine() {
     MemoryQueue line = queue.line();
     nextPosition = Math.max(nextPosition, line.start());
-    for (; nextPosition < line.end() && byEntity.size() - held < MAX_CHAINS; nextPosition++) {
+    for (; nextPosition < line.end() && atWork() < MAX_CHAINS; nextPosition++) {
       QueueEntry entry = line.get(nextPosition);
       if (entry != null) {
         takeUp(entry);
@@ -210,6 +226,8 @@ final class Chains {
     liveFromMillis = nowMillis;
     missed.clear();
     stretch++;
+    int surplus = byEntity.size() - held - MAX_CHAINS;
+    turns.take(Wait.LIVE_READ, Math.max(0, surplus)).forEach(this::unlist);
     turns.demoteAll();
   }
 
@@ -234,9 +252,16 @@ final class Chains {
     }
     boolean isListed = agenda == null || listsLive && isLive(chain) && !chain.awaitsTurn();
     if (isListed && !chain.isHeld() && (chain.canSend() || chain.behind)) {
-      turns.list(chain, waitOf(chain));
-      return;
+      Wait wait = waitOf(chain);
+      if (hasRoomFor(chain, wait)) {
+        turns.list(chain, wait);
+        return;
+      }
     }
+    unlist(chain);
+  }
+
+  private void unlist(Chain chain) {
     turns.remove(chain);
     if (chain.fresh.isEmpty()
         && chain.fetched.isEmpty()
@@ -415,9 +440,20 @@ final class Chains {
     file(chain);
   }
 
+  private int atWork() {
+    return byEntity.size() - held - turns.count(Wait.LIVE_READ);
+  }
+
+  /**
+   * Otherwise it is left to the sweep or the order, and keeps no room from those without backlog.
+   */
+  private boolean hasRoomFor(Chain chain, Wait wait) {
+    return wait != Wait.LIVE_READ || chain.waitsFor == wait || turns.count(wait) < MAX_LIVE_READS;
+  }
+
   private boolean hasRoomForMissed() {
     return turns.count(Wait.PASSED_OVER, Wait.LIVE_BATCH, Wait.LIVE_READ) < ROOM_FOR_MISSED
-        && byEntity.size() - held < MAX_CHAINS + ROOM_FOR_MISSED;
+        && atWork() < MAX_CHAINS + ROOM_FOR_MISSED;
   }
 
   private void noteIfLive(Chain chain, QueueEntry entry) {
@@ -452,7 +488,11 @@ final class Chains {
   private Wait waitOf(Chain chain) {
     boolean isLive = isLive(chain);
     if (!chain.canSend()) {
-      boolean onlyAsks = queue.catchUpCap() > 0 && !chain.lookedUp && !chain.fresh.isEmpty();
+      boolean readsAreSlow =
+          queue.catchUpCap() > 0
+              || chain.waitsFor == Wait.LOOK
+              || chain.waitsFor == null && turns.count(Wait.LIVE_READ) >= CROWD_OF_LIVE_READS;
+      boolean onlyAsks = readsAreSlow && !chain.lookedUp && !chain.fresh.isEmpty();
       return onlyAsks ? Wait.LOOK : isLive ? Wait.LIVE_READ : Wait.BACKLOG_READ;
     }
     if (chain.unanswered && agenda == null) {

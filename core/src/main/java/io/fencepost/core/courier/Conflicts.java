@@ -166,7 +166,7 @@ final class Conflicts implements Lender.Source {
               || !order.hasReached(entry)) {
         break;
       }
-      loan.add(chain, entry);
+      chains.lend(chain, entry, loan);
       last = entry;
     }
     chains.file(chain);

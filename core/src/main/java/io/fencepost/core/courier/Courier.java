@@ -390,10 +390,13 @@ public final class Courier {
       }
       wasEmpty = false;
     }
-    if (nowNanos >= nextDeliveryNanos && inFlight.size() < MAX_BATCHES_IN_FLIGHT) {
-      nextDeliveryNanos = nextDelivery();
+    if (nowNanos >= nextDeliveryNanos) {
+      // Full batches may follow one another, and what is not taken up would age into the backlog.
       chains.takeUpLine();
-      sendIfUp();
+      if (inFlight.size() < MAX_BATCHES_IN_FLIGHT) {
+        nextDeliveryNanos = nextDelivery();
+        sendIfUp();
+      }
     }
     catchUp.fetchIfDue(nowNanos, mayBeDown(), /* onlyLive= */ false);
   }

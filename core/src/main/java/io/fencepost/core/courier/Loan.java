@@ -107,5 +107,6 @@ final class Loan {
     }
     front.clear();
     settled += count;
+    chains.gotBack(count);
   }
 }

@@ -28,7 +28,7 @@ final class Turns {
     REPEAT,
     /** Likewise, and live. */
     LIVE_REPEAT,
-    /** Live and under a cap: it needs only to learn whether it has a backlog. */
+    /** Live, under a cap or in a crowd: it needs only to learn whether it has a backlog. */
     LOOK,
     LIVE_READ,
     BACKLOG_READ
