@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param replaces the part that it began from, if {@link ReplacedParts} keeps that
  * @param keepsValue whether it has only events, so that its empty value is no deletion
  * @param key of its idempotency key, if it has one
+ * @param bytes what it counts for in lag and against the budget. It is kept, because summing it up
+ *     again would touch five objects that have long left the processor's cache
  */
 public record QueueEntry(
     long position,
@@ -33,7 +35,8 @@ public record QueueEntry(
     @Nullable ByteString replaces,
     List<QueuedEvent> events,
     boolean keepsValue,
-    @Nullable KeyTrace key) {
+    @Nullable KeyTrace key,
+    int bytes) {
 
   public static final long SHELVED = -1;
 
@@ -42,6 +45,23 @@ public record QueueEntry(
 
   /** An event takes much more room in memory than its bytes, and a batch is bounded by this. */
   private static final int EVENT_OVERHEAD_BYTES = 32;
+
+  public QueueEntry(
+      long position,
+      String entity,
+      long token,
+      long previous,
+      boolean first,
+      long timeMillis,
+      long wallMicros,
+      ByteString value,
+      @Nullable ByteString replaces,
+      List<QueuedEvent> events,
+      boolean keepsValue,
+      @Nullable KeyTrace key) {
+    this(position, entity, token, previous, first, timeMillis, wallMicros, value, replaces, events, keepsValue, key,
+        OVERHEAD_BYTES + entity.length() + value.size() + (replaces == null ? 0 : replaces.size()) + bytesOf(events));
+  }
 
   static QueueEntry from(StoredQueueEntry stored) {
     return from(stored.getPosition(), stored.getEntity(), stored.getToken(), stored);
@@ -63,16 +83,11 @@ public record QueueEntry(
         stored.hasKey() ? stored.getKey() : null);
   }
 
-  /** What it counts for in lag and against the budget. */
-  public int bytes() {
-    return OVERHEAD_BYTES
-        + entity.length()
-        + value.size()
-        + (replaces == null ? 0 : replaces.size())
-        + eventBytes();
+  public int eventBytes() {
+    return bytesOf(events);
   }
 
-  public int eventBytes() {
+  private static int bytesOf(List<QueuedEvent> events) {
     int eventBytes = 0;
     for (int i = 0; i < events.size(); i++) {
       QueuedEvent event = events.get(i);
