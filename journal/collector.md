@@ -58,6 +58,15 @@ using a core after 20 s, so we made its work smaller. `peak-short.json` on 18 co
 The samples were not taken at quite the same moments. Two runs on another machine also showed less inlining to cost less CPU (11.1 and
 10.0 cores against about 12). The options are in `steady.args`. Class unloading is off there too; it was part of pauses of 1.1 to 2.4 ms.
 
+## When a cycle begins
+
+In [ten minutes on separate machines](where-the-time-goes.md), the collector ran out of room 13 times, and stopped all threads for up to 193 ms. That is half of what causes an election.
+Its logs show why. It began each cycle with about 600 MB free, which the peak uses up in 0.8 s. A cycle usually took 0.25 s, but about four times as long when its threads waited for cores.
+
+It now begins once a quarter of the heap is left, which is 1.3 s of the peak at 4 GB. That makes about a sixth more cycles (calculated).
+We tried it on one shard's work without a network, in a heap of 1 GB, beside bursts of six busy processes on the same two cores. One of 46 cycles ran out of room before, and none of 49 afterwards.
+That is too few to prove the gain, and the ten minutes were not run again.
+
 ## Tried in vain
 
 - **The parallel collector and G1, with 2 to 2.6 GiB of young space:** a thread that only sleeps woke up to 26 to 64 ms late, against 8 to 19 with Shenandoah.

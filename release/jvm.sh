@@ -35,8 +35,10 @@ run_jvm() { # CLASS_PATH MAIN STEADY_ARGS ARGUMENT...
   esac
   # Pacing stalls whoever allocates while the collector waits for a core (journal/pinning.md).
   # Its control thread would otherwise wake up every millisecond (journal/loops.md).
+  # A cycle begins early enough to end in time on a crowded machine (journal/collector.md).
   # Some makers' JVMs lack this collector, and then keep their own.
-  shenandoah=(-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:-ShenandoahPacing -XX:ShenandoahControlIntervalMin=10)
+  shenandoah=(-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:-ShenandoahPacing -XX:ShenandoahControlIntervalMin=10
+    -XX:ShenandoahMinFreeThreshold=25)
   read -ra extra_options <<<"${FENCEPOST_JAVA_OPTS:-}"
   # The JVM refuses to start with two collectors, so the caller's choice replaces ours.
   if [[ ${extra_options[*]} == *-XX:+Use*GC* ]]; then

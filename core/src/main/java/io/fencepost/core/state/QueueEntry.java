@@ -59,8 +59,24 @@ public record QueueEntry(
       List<QueuedEvent> events,
       boolean keepsValue,
       @Nullable KeyTrace key) {
-    this(position, entity, token, previous, first, timeMillis, wallMicros, value, replaces, events, keepsValue, key,
-        OVERHEAD_BYTES + entity.length() + value.size() + (replaces == null ? 0 : replaces.size()) + bytesOf(events));
+    this(
+        position,
+        entity,
+        token,
+        previous,
+        first,
+        timeMillis,
+        wallMicros,
+        value,
+        replaces,
+        events,
+        keepsValue,
+        key,
+        OVERHEAD_BYTES
+            + entity.length()
+            + value.size()
+            + (replaces == null ? 0 : replaces.size())
+            + bytesOf(events));
   }
 
   static QueueEntry from(StoredQueueEntry stored) {

@@ -42,7 +42,8 @@ final class ClusterSetup {
           "-XX:+UseShenandoahGC",
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:-ShenandoahPacing",
-          "-XX:ShenandoahControlIntervalMin=10");
+          "-XX:ShenandoahControlIntervalMin=10",
+          "-XX:ShenandoahMinFreeThreshold=25");
   private static final List<String> INIT_OPTIONS =
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
