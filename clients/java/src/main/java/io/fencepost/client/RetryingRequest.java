@@ -210,6 +210,7 @@ final class RetryingRequest {
     if (lastFailure != null) {
       request.addAllRowWaits(lastFailure.getRowWaitsList());
     }
+    request.setRepeat(copyRoute != null);
     copyRoute = route;
     copyLink = link;
     copySentNanos = router.timers().nanos();

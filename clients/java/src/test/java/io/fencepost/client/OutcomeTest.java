@@ -104,6 +104,17 @@ class OutcomeTest extends ScriptedCluster {
   }
 
   @Test
+  void onlyLaterCopiesSayThatTheyAreRepeats() {
+    var unused = client.patchAsync(PATIENT, within(1_000), VISIT);
+    Request copy = first.expect(PATCH);
+    assertThat(copy.getRepeat()).isFalse();
+
+    first.failCopy(copy, Code.BUSY);
+    loop.advance(Duration.ofMillis(100));
+    assertThat(first.expect(PATCH).getRepeat()).isTrue();
+  }
+
+  @Test
   void busyIsRetriedUntilTheTimeout() {
     var patch = client.patchAsync(PATIENT, within(1_000), VISIT);
     int copies = 0;

@@ -61,6 +61,7 @@ final class Metrics {
       node.gauge("reserve.bytes", admission.borrowedBytes());
       node.gauge("kept.bytes", host.router().map(it -> it.shards().keptBytes()).orElse(0L));
       node.counter("turned.away.requests", host.sampler().turnedAway());
+      node.counter("repeated.requests", host.sampler().repeats());
       residentBytes().ifPresent(bytes -> node.gauge("resident.bytes", bytes));
       stolenSeconds().ifPresent(seconds -> node.counter("host.stolen.seconds", seconds));
       node.gauge("disk.free.bytes", report.getDiskFreeBytes());

@@ -223,6 +223,7 @@ public record ClusterStatus(
    * The last five seconds on the nodes that answered, estimated from a sample of the requests.
    *
    * @param turnedAwayPerSecond with BUSY or BACKLOG_FULL
+   * @param repeatsPerSecond requests that the Java client had sent before
    * @param lockTimeoutsPerSecond locks and patches that waited for their turn in vain
    * @param lockWait until a grant or a preview. Absent if there was none
    * @param saveWait until a commit was saved, or a patch with its wait for the lock
@@ -232,6 +233,7 @@ public record ClusterStatus(
       double updatesPerSecond,
       double readsPerSecond,
       double turnedAwayPerSecond,
+      double repeatsPerSecond,
       double lockTimeoutsPerSecond,
       @Nullable Wait lockWait,
       @Nullable Wait saveWait,

@@ -27,6 +27,7 @@ record TrafficSum(List<TrafficReport> reports) {
         updatesPerSecond(),
         perSecond(sum(TrafficReport::getReads)),
         perSecond(sum(TrafficReport::getTurnedAway)),
+        perSecond(sum(TrafficReport::getRepeats)),
         perSecond(sum(TrafficReport::getLockTimeouts)),
         percentiles(TrafficReport::getLockWaits),
         percentiles(TrafficReport::getSaveWaits),

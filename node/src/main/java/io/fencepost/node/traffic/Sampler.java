@@ -51,6 +51,7 @@ public final class Sampler {
     private final String entity;
     private final int updates;
     private final int weight;
+    private final boolean isRepeat;
 
     /** One that only tries the lock expects to be refused. */
     private final boolean willingToWait;
@@ -62,6 +63,7 @@ public final class Sampler {
       entity = request.getEntity();
       updates = updatesIn(request);
       this.weight = weight;
+      isRepeat = request.getRepeat();
       willingToWait = Limits.waitMillisOf(request) > 0;
     }
 
@@ -116,6 +118,7 @@ public final class Sampler {
   private final ArrayDeque<Answered> recent = new ArrayDeque<>();
   private final Set<Map.Entry<String, Long>> latelySaved = new LinkedHashSet<>();
   private long turnedAwayEver;
+  private long repeatsEver;
   private long strideSinceNanos;
   private int picksAtStride;
 
@@ -145,6 +148,11 @@ public final class Sampler {
     return turnedAwayEver;
   }
 
+  /** Since the node started. */
+  public synchronized long repeats() {
+    return repeatsEver;
+  }
+
   /** Of the last {@link #WINDOW_SECONDS}. */
   public TrafficReport report() {
     adjustStride(0);
@@ -154,6 +162,7 @@ public final class Sampler {
     TrafficReport.Builder report = TrafficReport.newBuilder();
     for (Answered it : recentAnswers()) {
       Sample sample = it.of;
+      report.setRepeats(report.getRepeats() + (sample.isRepeat ? sample.weight : 0));
       switch (it.outcome) {
         case TURNED_AWAY -> report.setTurnedAway(report.getTurnedAway() + sample.weight);
         case TIMED_OUT -> report.setLockTimeouts(report.getLockTimeouts() + sample.weight);
@@ -241,6 +250,7 @@ public final class Sampler {
   }
 
   private synchronized void keep(Answered answer) {
+    repeatsEver += answer.of.isRepeat ? answer.of.weight : 0;
     if (answer.outcome == Outcome.TURNED_AWAY) {
       turnedAwayEver += answer.of.weight;
     } else {

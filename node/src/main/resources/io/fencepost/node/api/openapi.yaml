@@ -569,11 +569,12 @@ components:
         waiters: { $ref: "#/components/schemas/Count" }
     Traffic:
       type: object
-      required: [updates_per_second, reads_per_second, turned_away_per_second, lock_timeouts_per_second, lock_wait, save_wait, frequent]
+      required: [updates_per_second, reads_per_second, turned_away_per_second, repeats_per_second, lock_timeouts_per_second, lock_wait, save_wait, frequent]
       properties:
         updates_per_second: { type: number }
         reads_per_second: { type: number }
         turned_away_per_second: { type: number }
+        repeats_per_second: { type: number }
         lock_timeouts_per_second: { type: number }
         lock_wait: { oneOf: [$ref: "#/components/schemas/Wait", type: "null"] }
         save_wait: { oneOf: [$ref: "#/components/schemas/Wait", type: "null"] }

@@ -45,6 +45,20 @@ class SamplerTest {
   }
 
   @Test
+  void requestsThatWereSentBeforeAreCounted() {
+    send(
+        10,
+        4,
+        number -> commit("patient/1", 1).toBuilder().setRepeat(number % 2 == 0).build(),
+        SAVED);
+
+    assertThat(sampler.report().getRepeats()).isEqualTo(20);
+    nowNanos += Sampler.WINDOW_SECONDS * SECOND;
+    assertThat(sampler.report().getRepeats()).isZero();
+    assertThat(sampler.repeats()).isEqualTo(20);
+  }
+
+  @Test
   void aBusyNodePicksNoMoreAndStillKnowsItsRateAndItsHotEntity() {
     int picked =
         send(
