@@ -20,10 +20,12 @@ import io.fencepost.targets.rocks.DurableFolders;
 import io.fencepost.targets.rocks.PrivateFolders;
 import io.fencepost.targets.rocks.RocksLibrary;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,9 @@ import java.util.stream.Stream;
 public final class BackupWriter implements AutoCloseable {
   private static final Pattern OWN_ENTRIES =
       Pattern.compile("lock|files|incoming|lost\\+found|" + BackupFolder.MANIFESTS);
+
+  /** The folder may share a disk with a node, whose log would wait behind a longer sync. */
+  private static final int MOST_UNSYNCED_BYTES = 1 << 20;
 
   /** Gives a file's next bytes. */
   public interface Source {
@@ -190,14 +195,18 @@ public final class BackupWriter implements AutoCloseable {
   private void fetch(BackupFile file, Source source, Path snapshot) throws IOException {
     checkState(Parts.isPlain(file.getName()), "It lists what is no part of a snapshot.");
     Path path = Files.createFile(snapshot.resolve(file.getName()), BackupFolder.OWNER_ONLY);
-    try (OutputStream out = Files.newOutputStream(path)) {
-      for (long offset = 0; offset < file.getBytes(); ) {
+    try (FileChannel out = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      for (long offset = 0, synced = 0; offset < file.getBytes(); ) {
         ByteString part = source.read(file.getName(), offset);
         offset += part.size();
         checkState(
             !part.isEmpty() && offset <= file.getBytes(),
             "A file is not as long as it was listed.");
-        part.writeTo(out);
+        part.writeTo(Channels.newOutputStream(out));
+        if (offset - synced >= MOST_UNSYNCED_BYTES) {
+          out.force(false);
+          synced = offset;
+        }
         copiedBytes.add(part.size());
       }
     }

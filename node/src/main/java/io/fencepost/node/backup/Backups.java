@@ -1,6 +1,7 @@
 package io.fencepost.node.backup;
 
 import io.fencepost.node.base.DurableFiles;
+import io.fencepost.node.fitness.SpareTime;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -15,11 +16,11 @@ public record Backups(Loans loans, Seeds seeds, LastBackup last) implements Auto
   /**
    * @param shards holds the loans too, since a hard link cannot lead to another volume
    */
-  public static Backups in(Path dataFolder, Path shards, String node) {
+  public static Backups in(Path dataFolder, Path shards, String node, SpareTime spareTime) {
     Path folder = dataFolder.resolve(FOLDER);
     tryToDelete(folder.resolve("lent")); // Earlier versions kept them here.
     return new Backups(
-        new Loans(shards.resolve("lent"), node),
+        new Loans(shards.resolve("lent"), node, spareTime),
         Seeds.in(dataFolder),
         new LastBackup(folder.resolve("last")));
   }

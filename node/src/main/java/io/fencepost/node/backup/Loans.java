@@ -5,10 +5,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.fencepost.node.fitness.SpareTime;
 import io.fencepost.node.storage.SnapshotImage;
 import io.fencepost.node.transport.Parts;
 import io.fencepost.protocol.BackupFile;
@@ -32,6 +32,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * The snapshots that this node has made for backups. Each is a folder of hard links, apart from the
@@ -49,12 +50,13 @@ public final class Loans implements AutoCloseable {
   private final String node;
   private final Map<Long, Long> usedNanos = new ConcurrentHashMap<>();
   private final Semaphore places = new Semaphore(MOST);
-  private final RateLimiter pace = Parts.newPace();
+  private final IntConsumer pace;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           new ThreadFactoryBuilder().setNameFormat("backup-loans").setDaemon(true).build());
 
-  Loans(Path root, String node) {
+  Loans(Path root, String node, SpareTime spareTime) {
+    pace = spareTime.newPace();
     this.root = root;
     this.node = node;
     Backups.tryToDelete(root);
@@ -94,7 +96,7 @@ public final class Loans implements AutoCloseable {
     }
     // Once its loan has ended, a file may be used again for other data.
     renew(request.getLoan());
-    pace.acquire(Math.max(1, part.remaining()));
+    pace.accept(part.remaining());
     return UnsafeByteOperations.unsafeWrap(part);
   }
 

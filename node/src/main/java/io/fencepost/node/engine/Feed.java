@@ -19,7 +19,10 @@ final class Feed {
   /** So that a replica which catches up leaves its loop time for the others. */
   private static final int MOST_BYTES_A_TURN = 128 << 10;
 
+  private static final long PAUSE_NANOS = 10_000_000;
+
   private final ReplicaHost host;
+  private final CatchUp catchUp;
   private final Duty asLeader;
   private final Duty asFollower;
 
@@ -34,6 +37,7 @@ final class Feed {
 
   Feed(ReplicaHost host) {
     this.host = host;
+    catchUp = new CatchUp(host.node.health().condition().spareTime());
     asLeader = host.duty(Stage.LEADERS_COMMITS, this::replay);
     asFollower = host.duty(Stage.FOLLOWERS_COMMITS, this::replay);
   }
@@ -115,13 +119,17 @@ final class Feed {
       return;
     }
     bytesThisTurn = 0;
+    boolean isBehind =
+        host.replica.role() != Role.LEADER
+            && host.status().leader() != null
+            && !host.lag.isKeepingUp();
     boolean more = true;
     while (more && !loading && hasRoom(taker)) {
       if (bytesThisTurn >= MOST_BYTES_A_TURN) {
         wake();
         break;
       }
-      more = host.replica.replay(1);
+      more = isBehind ? replayOldEntry() : host.replica.replay(1);
     }
     if (host.replica.role() == Role.LEADER) {
       host.wakeToTick();
@@ -132,6 +140,22 @@ final class Feed {
         host.wakeToTick();
       }
     }
+  }
+
+  /** Each entry is written again to the records' files, which is most of what catching up costs. */
+  private boolean replayOldEntry() {
+    long nowNanos = System.nanoTime();
+    if (!catchUp.mayGoOn(host.lag.leaderIndex(), nowNanos)) {
+      asFollower.wakeIn(PAUSE_NANOS);
+      return false;
+    }
+    int bytesBefore = bytesThisTurn;
+    boolean more = host.replica.replay(1);
+    if (bytesThisTurn > bytesBefore) {
+      catchUp.took(1, bytesThisTurn - bytesBefore);
+      host.leadership.noteCatchingUp(nowNanos);
+    }
+    return more;
   }
 
   private boolean hasRoom(LogListener taker) {

@@ -26,7 +26,7 @@ final class Leadership {
   private final NodeId self;
   private final HandBack handBack = new HandBack();
   private final HandOver handOver = new HandOver();
-  private List<NodeId> replicas = List.of();
+  private volatile List<NodeId> replicas = List.of();
   private Lineup lineup = new Lineup(List.of(), List.of(), false);
   private boolean isSpare;
   private long gaveWayNanos = System.nanoTime() - LOOK_NANOS;
@@ -58,6 +58,16 @@ final class Leadership {
     }
     host.replica.lineUp(lineup.succession());
     standAsideIfDue();
+  }
+
+  /**
+   * Any thread may call it. A replica that is moving here is left out, so that a new node takes on
+   * load while further shards come.
+   */
+  void noteCatchingUp(long nowNanos) {
+    if (replicas.contains(self)) {
+      host.node.transfers().putOff(nowNanos);
+    }
   }
 
   private void standAsideIfDue() {
@@ -112,6 +122,7 @@ final class Leadership {
     if (listener.isReadyToLead()
         && steady
         && host.node.health().condition().copes()
+        && host.node.transfers().hasRoomToLead(nowNanos)
         && host.node.transfers().tryBegin(host.group, nowNanos)) {
       handBack.asked();
       host.replica.askForLead();

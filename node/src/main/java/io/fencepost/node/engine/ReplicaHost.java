@@ -16,6 +16,7 @@ import io.fencepost.raft.Entry;
 import io.fencepost.raft.Envelope;
 import io.fencepost.raft.Glance;
 import io.fencepost.raft.LogRecord;
+import io.fencepost.raft.Message;
 import io.fencepost.raft.NodeId;
 import io.fencepost.raft.Note;
 import io.fencepost.raft.Position;
@@ -31,7 +32,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +70,7 @@ final class ReplicaHost implements RaftHost {
   private final MarkWait marks;
   private final ClockNote clock;
   private final Duty ticking;
+  private final Map<NodeId, CatchUp> catchUps = new HashMap<>();
   private final AtomicReference<@Nullable Damage> damage = new AtomicReference<>();
   private long storedTicket;
 
@@ -346,6 +350,11 @@ final class ReplicaHost implements RaftHost {
 
   @Override
   public void send(Envelope envelope) {
+    if (envelope.message() instanceof Message.Append append
+        && append.previous().index() < append.commitIndex()) {
+      long bytes = append.entries().stream().mapToLong(Entry::bytes).sum();
+      catchUpOf(envelope.to()).took(append.entries().size(), bytes);
+    }
     if (!isStopped()) {
       node.transport().send(group, envelope);
     }
@@ -363,7 +372,12 @@ final class ReplicaHost implements RaftHost {
 
   @Override
   public boolean hasRoomToCatchUp(NodeId peer) {
-    return node.transport().hasRoomToCatchUp(peer);
+    return node.transport().hasRoomToCatchUp(peer)
+        && catchUpOf(peer).mayGoOn(status.commitIndex(), System.nanoTime());
+  }
+
+  private CatchUp catchUpOf(NodeId peer) {
+    return catchUps.computeIfAbsent(peer, it -> new CatchUp(node.health().condition().spareTime()));
   }
 
   @Override

@@ -65,6 +65,7 @@ final class SnapshotFetcher {
   boolean hasRoomFor(long lackingBytes, long copiedSoFarBytes) {
     copiedBytes = copiedSoFarBytes;
     progressNanos = System.nanoTime();
+    host.leadership.noteCatchingUp(progressNanos);
     // A copy that is refused is deleted, so the next one needs room for all of it.
     refusedBytes = fits(lackingBytes) ? 0 : lackingBytes + copiedBytes;
     return refusedBytes == 0 && !host.isStopped();

@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the snapshots that the shard and the disk ask for, but not while one would cut log that a
- * follower needs. Otherwise a follower that copies gigabytes would find, each time, that the log
- * has moved on. A copy may take any time, so long as it gets on and the disk has room for the log.
+ * Takes the snapshots that the shard and the disk ask for, and cuts the log, but leaves a follower
+ * what it needs. Otherwise one that copies gigabytes would find, each time, that the log has moved
+ * on. A copy may take any time, so long as it gets on and the disk has room for the log.
  */
 final class SnapshotSaver {
   static final String NO_ROOM =
@@ -34,6 +34,11 @@ final class SnapshotSaver {
   private static final Duration PAUSE = Duration.ofSeconds(2);
   private static final Duration RESTART = Duration.ofSeconds(30);
   private static final long SMALL_SNAPSHOT_BYTES = 256L << 20;
+
+  /** A shard that is copied in a moment is not worth a long log. */
+  private static final long TINY_SNAPSHOT_BYTES = 32L << 20;
+
+  private static final long NOTHING_NEEDED = Long.MAX_VALUE;
 
   private final Duration patience =
       Duration.ofMillis(Long.getLong("fencepost.log.patience.ms", PATIENCE.toMillis()));
@@ -57,7 +62,10 @@ final class SnapshotSaver {
     looking = host.duty(Stage.FOLLOWERS_COMMITS, this::look);
   }
 
-  /** The log will still reach back to the snapshot before. Any thread may call it. */
+  /**
+   * It cuts only the log of a tiny shard, and leaves that all since the snapshot before. Any thread
+   * may call it.
+   */
   void request() {
     stateWantsOne = !underWay;
     want();
@@ -96,25 +104,30 @@ final class SnapshotSaver {
     if (listener == null || !wanted) {
       return;
     }
-    holdsBack = isLogNeeded(listener);
-    if (holdsBack) {
+    long neededIndex = neededIndex(listener);
+    holdsBack = neededIndex != NOTHING_NEEDED;
+    Snapshot latest = host.state().snapshot();
+    long allowedIndex = Math.min(neededIndex, Math.min(cutIndex, host.snapshotIndex()));
+    if (latest != null && host.state().base().index() < allowedIndex) {
+      host.now(raft -> raft.snapshotSaved(latest, allowedIndex));
+    }
+    if (holdsBack && isBeingCopied()) {
       looking.wakeIn(LOOK_AGAIN.toNanos());
       return;
-    }
-    Snapshot latest = host.state().snapshot();
-    if (latest != null && host.state().base().index() < Math.min(cutIndex, latest.index())) {
-      host.now(raft -> raft.snapshotSaved(latest, cutIndex));
     }
     boolean isWanted = stateWantsOne || cutIndex > host.snapshotIndex();
     if ((isWanted && host.replica.status().replayedIndex() > host.snapshotIndex())
         || isRenewalDue()) {
       stateWantsOne = false;
       underWay = true;
+      boolean isTiny = host.files.snapshotBytes() < TINY_SNAPSHOT_BYTES;
+      long cutThenIndex =
+          Math.min(neededIndex, Math.max(cutIndex, isTiny ? host.snapshotIndex() : 0));
       host.files.inTurn(
           "Could not begin a snapshot",
           () -> {
             Path draft = host.node.snapshots().draft(host.group);
-            host.run(raft -> save(listener, draft));
+            host.run(raft -> save(listener, draft, cutThenIndex));
           });
     }
     wanted = false;
@@ -128,7 +141,7 @@ final class SnapshotSaver {
     return stateWantsOne && host.snapshotIndex() > 0;
   }
 
-  private void save(LogListener listener, Path draft) {
+  private void save(LogListener listener, Path draft, long cutThenIndex) {
     if (!isCurrent(listener)
         || host.feed.isLoading()
         || host.replica.status().replayedIndex() < host.snapshotIndex()) {
@@ -141,7 +154,7 @@ final class SnapshotSaver {
         .whenComplete(
             (saved, failure) -> {
               if (failure == null) {
-                host.run(raft -> keep(listener, draft, snapshot));
+                host.run(raft -> keep(listener, draft, snapshot, cutThenIndex));
               } else if (Throwables.getRootCause(failure) instanceof CancellationException) {
                 giveUp(draft);
               } else {
@@ -150,7 +163,7 @@ final class SnapshotSaver {
             });
   }
 
-  private void keep(LogListener listener, Path draft, Snapshot snapshot) {
+  private void keep(LogListener listener, Path draft, Snapshot snapshot, long cutThenIndex) {
     if (!isCurrent(listener)) {
       giveUp(draft);
       return;
@@ -161,7 +174,7 @@ final class SnapshotSaver {
     Consumer<RaftReplica> cut =
         raft -> {
           if (isCurrent(listener)) {
-            raft.snapshotSaved(snapshot, Math.max(cutIndex, host.snapshotIndex()));
+            raft.snapshotSaved(snapshot, cutThenIndex);
           }
           underWay = false;
         };
@@ -178,15 +191,24 @@ final class SnapshotSaver {
     return listener.equals(host.feed.listener());
   }
 
-  /** Whether a follower needs the present snapshot, or entries that it covers. */
-  private boolean isLogNeeded(LogListener listener) {
+  /** Whether a follower that holds the log back needs the present snapshot too. */
+  private boolean isBeingCopied() {
+    long baseIndex = host.state().base().index();
+    boolean isLent = lentIndex == host.snapshotIndex();
+    return host.replica.role() != Role.LEADER
+        || host.replica.followers().entrySet().stream()
+            .anyMatch(
+                it -> it.getValue().index() < baseIndex && (isLent || host.isAlive(it.getKey())));
+  }
+
+  /** After which entry the log must stay, for a follower that has yet to reach the snapshot. */
+  private long neededIndex(LogListener listener) {
     long index = host.snapshotIndex();
     if (host.replica.role() != Role.LEADER) {
       // A copy that began while it led goes on.
-      return index != 0
-          && index == lentIndex
-          && System.nanoTime() - lentNanos < RESTART.toNanos()
-          && listener.hasRoomForLog();
+      boolean lends =
+          index != 0 && index == lentIndex && System.nanoTime() - lentNanos < RESTART.toNanos();
+      return lends && listener.hasRoomForLog() ? index : NOTHING_NEEDED;
     }
     long silenceNanos = toleratedSilence(index).toNanos();
     LongSummaryStatistics behind =
@@ -206,7 +228,9 @@ final class SnapshotSaver {
       progress = progressNow;
       progressNanos = nowNanos;
     }
-    return behind.getCount() > 0 && !lacksRoom && nowNanos - progressNanos < patience.toNanos();
+    boolean waits =
+        behind.getCount() > 0 && !lacksRoom && nowNanos - progressNanos < patience.toNanos();
+    return waits ? behind.getMin() : NOTHING_NEEDED;
   }
 
   /**

@@ -16,6 +16,17 @@ final class Transfers {
 
   private final Map<Integer, Long> begunNanos = new HashMap<>();
 
+  private volatile long caughtUpNanos = System.nanoTime() - LONGEST.toNanos();
+
+  /** A replica is catching up, and a shard that led beside it would wait for the same disk. */
+  void putOff(long nowNanos) {
+    caughtUpNanos = nowNanos;
+  }
+
+  boolean hasRoomToLead(long nowNanos) {
+    return nowNanos - caughtUpNanos >= LONGEST.toNanos();
+  }
+
   synchronized boolean tryBegin(int group, long nowNanos) {
     begunNanos.values().removeIf(nanos -> nowNanos - nanos >= LONGEST.toNanos());
     return begunNanos.size() < MOST_AT_ONCE && begunNanos.putIfAbsent(group, nowNanos) == null;

@@ -24,6 +24,9 @@ public final class Checkup {
   /** A pause of all is no reason to wait that long again. Failures lengthen time-outs further. */
   private static final long LONGEST_ROUND_MICROS = TimeUnit.SECONDS.toMicros(1);
 
+  /** For one look. With less, few callers would notice other work. */
+  private static final long BUSY_BYTES = 400 << 10;
+
   private static final class News {
     final Tempo tempo = new Tempo();
     Figures figures = Figures.getDefaultInstance();
@@ -38,6 +41,7 @@ public final class Checkup {
 
   private Finding measured = Finding.NONE;
   private long hiccupMicros;
+  private long liveBytes;
 
   /**
    * @param tolerance is added to the least delays that make a node unfit
@@ -53,6 +57,11 @@ public final class Checkup {
     news.heardNanos = nowNanos;
     news.tempo.add(figures);
     news.figures = news.tempo.smoothed(figures);
+  }
+
+  /** For the new entries that the node has sent its peers. */
+  public void replicated(long bytes) {
+    liveBytes += bytes;
   }
 
   /**
@@ -87,7 +96,10 @@ public final class Checkup {
     boolean asks = judge.asksForShares();
     double share =
         condition.trials().take(asks || heard.stream().anyMatch(Figures::getAsksForShares));
-    Figures own = condition.withDatabases(gauges.take(share).setAsksForShares(asks));
+    Figures.Builder taken =
+        gauges.take(share).setAsksForShares(asks).setBusy(liveBytes >= BUSY_BYTES);
+    liveBytes = 0;
+    Figures own = condition.spareTime().look(condition.withDatabases(taken), heard);
     tempo.add(own);
     measured = judge.look(own, tempo, heard, nowNanos);
     condition.publish(

@@ -28,10 +28,10 @@ final class Housekeeping {
   private final Surroundings node;
   private final CompletableFuture<ReplicatedLog> log;
   private final Consumer<Throwable> crash;
-  private final SnapshotPace pace;
   private final ScheduledFuture<?> scrubs;
   private final Reclaimer reclaimer;
   private final AtomicBoolean isReclaiming = new AtomicBoolean();
+  private long bytesSinceSnapshot;
   private volatile long backlogBytes;
   private CompletableFuture<Void> childrenFounded = CompletableFuture.completedFuture(null);
   private volatile CompletableFuture<Void> unbegun = new CompletableFuture<>();
@@ -45,7 +45,6 @@ final class Housekeeping {
     this.node = node;
     this.log = log;
     this.crash = crash;
-    pace = new SnapshotPace(node.settings.snapshotBytes(), store::recordBytes);
     reclaimer = new Reclaimer(store);
     scrubs =
         node.scrubber.scheduleWithFixedDelay(
@@ -58,7 +57,10 @@ final class Housekeeping {
   }
 
   void snapshotIfDueAfter(int replayedBytes) {
-    if ((pace.isDueAfter(replayedBytes) || store.wantsSnapshot()) && log.isDone()) {
+    bytesSinceSnapshot += replayedBytes;
+    boolean isDue = bytesSinceSnapshot >= node.settings.snapshotBytes();
+    if ((isDue || store.wantsSnapshot()) && log.isDone()) {
+      bytesSinceSnapshot = 0;
       log.join().snapshot();
     }
   }
@@ -82,7 +84,7 @@ final class Housekeeping {
 
   private void saveSnapshot(
       Supplier<ShardImage> image, Path folder, CompletableFuture<Void> saved) {
-    pace.restart();
+    bytesSinceSnapshot = 0;
     Runnable rest = store.beginSnapshot(image, folder);
     CompletableFuture<Void> founded = childrenFounded;
     unbegun = new CompletableFuture<>();

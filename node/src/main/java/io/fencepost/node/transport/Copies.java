@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.fencepost.node.fitness.SpareTime;
 import io.fencepost.protocol.PeerWire.CopyReply;
 import io.fencepost.protocol.PeerWire.CopyRequest;
 import io.fencepost.protocol.PeerWire.Head;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntConsumer;
 
 /**
  * Runs the copies that this node takes. Large ones take turns, since a copy that ends soon is
@@ -49,7 +51,7 @@ final class Copies implements AutoCloseable {
 
   private final NodeId self;
   private final Receiver receiver;
-  private final RateLimiter nodePace = Parts.newPace();
+  private final IntConsumer nodePace;
   private final ExecutorService small = newPool("copy-in-small");
   private final ExecutorService large = newPool("copy-in-large");
   private final Map<Long, CompletableFuture<Reply>> asked = new ConcurrentHashMap<>();
@@ -57,7 +59,8 @@ final class Copies implements AutoCloseable {
   /** By group. Each is done once no thread is at the draft, which may be after it is called off. */
   private final Map<Integer, CompletableFuture<Void>> latest = new ConcurrentHashMap<>();
 
-  Copies(NodeId self, Receiver receiver) {
+  Copies(NodeId self, Receiver receiver, SpareTime spareTime) {
+    nodePace = spareTime.newPace();
     this.self = self;
     this.receiver = receiver;
   }
@@ -186,9 +189,10 @@ final class Copies implements AutoCloseable {
       if (reply.head.getGone()) {
         throw new CopyException(order.lender().id + " no longer has that snapshot");
       }
-      Parts.pace(nodePace, request.getBytes(), reply.head.getHeld());
+      int cost = Parts.costOf(request.getBytes(), reply.head.getHeld());
+      nodePace.accept(cost);
       if (!order.snapshot().configuration().members().isVoter(self)) {
-        Parts.pace(learnerPace, request.getBytes(), reply.head.getHeld());
+        learnerPace.acquire(cost);
       }
       return reply;
     }

@@ -6,9 +6,9 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.UnsafeByteOperations;
+import io.fencepost.node.fitness.SpareTime;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.protocol.PeerWire.CopyReply;
 import io.fencepost.protocol.PeerWire.CopyRequest;
@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /**
  * Answers the requests of those who copy this node's snapshots, on a thread of its own. Each
@@ -44,12 +45,13 @@ final class Lender implements AutoCloseable {
 
   private final Receiver receiver;
   private final FailureLatch latch;
-  private final RateLimiter pace = Parts.newPace();
+  private final IntConsumer pace;
   private final Set<Long> waiting = ConcurrentHashMap.newKeySet();
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("copy-out", true));
 
-  Lender(Receiver receiver, FailureLatch latch) {
+  Lender(Receiver receiver, FailureLatch latch, SpareTime spareTime) {
+    pace = spareTime.newPace();
     this.receiver = receiver;
     this.latch = latch;
   }
@@ -131,7 +133,7 @@ final class Lender implements AutoCloseable {
     // Once its snapshot is discarded, a file may be used again for other data.
     requireSame(path, request.getFile());
     boolean held = !request.getHeld().isEmpty() && request.getHeld().equals(Parts.digest(part));
-    Parts.pace(pace, part.remaining(), held);
+    pace.accept(Parts.costOf(part.remaining(), held));
     return new Frame(
         Head.newBuilder().setCopyReply(reply.setHeld(held)).build(),
         held ? List.of() : List.of(UnsafeByteOperations.unsafeWrap(part)));

@@ -1,7 +1,6 @@
 package io.fencepost.node.transport;
 
 import com.google.common.hash.Hashing;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,9 +10,6 @@ import java.util.regex.Pattern;
 /** What both ends of a copy agree on. */
 public final class Parts {
   public static final int BYTES = 512 << 10;
-
-  /** For all that a node sends, and again for all it takes, so that the logs hardly notice. */
-  private static final int NODE_BYTES_PER_SECOND = 250 << 20;
 
   /** A part that is only compared costs a read, and no write. */
   private static final int COMPARED_FOR_ONE_SENT = 4;
@@ -27,12 +23,9 @@ public final class Parts {
     return PLAIN_NAME.matcher(name).matches();
   }
 
-  public static RateLimiter newPace() {
-    return RateLimiter.create(NODE_BYTES_PER_SECOND);
-  }
-
-  static void pace(RateLimiter pace, int bytes, boolean held) {
-    pace.acquire(Math.max(1, held ? bytes / COMPARED_FOR_ONE_SENT : bytes));
+  /** What a part counts for at a pace. */
+  static int costOf(int bytes, boolean held) {
+    return Math.max(1, held ? bytes / COMPARED_FOR_ONE_SENT : bytes);
   }
 
   /** It is shorter if the file is. */

@@ -17,8 +17,6 @@ final class Routes {
   private final Peer peer;
   private final Map<Integer, Detour> detours = new ConcurrentHashMap<>();
 
-  private final CatchUpPace pace = new CatchUpPace();
-
   /** It belongs to the thread of the beats. */
   private long liveBytes;
 
@@ -58,13 +56,6 @@ final class Routes {
     return liveBytes - before;
   }
 
-  /**
-   * @param mostLiveBytes of all peers, in the last beat
-   */
-  void paceCatchingUp(long mostLiveBytes) {
-    pace.beat(mostLiveBytes, takenBytes(Sockets.BULK));
-  }
-
   private long takenBytes(int slot) {
     Line line = peer.line(slot);
     return line == null ? 0 : line.takenBytes();
@@ -73,10 +64,7 @@ final class Routes {
   /** It leaves room for the parts of copies. */
   boolean hasRoomToCatchUp() {
     Line bulk = peer.line(Sockets.BULK);
-    return bulk != null
-        && bulk.isOpen()
-        && bulk.queuedBytes() < Line.MOST_QUEUED_BYTES / 4
-        && pace.allows(bulk.takenBytes());
+    return bulk != null && bulk.isOpen() && bulk.queuedBytes() < Line.MOST_QUEUED_BYTES / 4;
   }
 
   private static boolean isCommitted(Append append) {

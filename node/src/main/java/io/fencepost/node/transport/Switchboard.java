@@ -12,6 +12,7 @@ import io.fencepost.node.fitness.Checkup;
 import io.fencepost.node.fitness.Condition;
 import io.fencepost.node.fitness.Finding;
 import io.fencepost.node.fitness.Gauges;
+import io.fencepost.node.fitness.SpareTime;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.loop.Loop;
@@ -126,7 +127,9 @@ public final class Switchboard implements Transport {
   }
 
   public void start(Receiver receiver) {
-    served = new Served(receiver, new Lender(receiver, latch), new Copies(self, receiver));
+    SpareTime spare = condition.spareTime();
+    served =
+        new Served(receiver, new Lender(receiver, latch, spare), new Copies(self, receiver, spare));
     sockets
         .threadOf(BEATS)
         .scheduleWithFixedDelay(
@@ -263,8 +266,8 @@ public final class Switchboard implements Transport {
         peers.values().stream()
             .mapToLong(it -> it.routes.takeLiveBytes(sockets.slots()))
             .reduce(0, Math::max);
+    checkup.replicated(liveBytes);
     for (Peer peer : peers.values()) {
-      peer.routes.paceCatchingUp(liveBytes);
       peer.tick(own.build(), checkup.hiccupMillis(), finding.handicap() == Finding.Handicap.LINKS);
     }
     if (beatsToDigest.decrementAndGet() <= 0) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.fencepost.node.fitness.SpareTime;
 import io.fencepost.node.storage.SnapshotImage;
 import io.fencepost.protocol.BackupFile;
 import io.fencepost.protocol.Charter;
@@ -284,7 +285,7 @@ final class BackupFolderTest {
 
   @Test
   void aSmallFileThatChangesOnItsWayIsRefused(@TempDir Path lent) throws IOException {
-    try (Loans loans = new Loans(lent, "node-1");
+    try (Loans loans = new Loans(lent, "node-1", new SpareTime(System::nanoTime));
         BackupWriter writer = open()) {
       ByteString image = ShardImage.newBuilder().setTimeMs(4).build().toByteString();
       ByteString changed = ShardImage.newBuilder().setTimeMs(5).build().toByteString();
