@@ -168,6 +168,25 @@ class NodeLogTest {
   }
 
   @Test
+  void aLogThatIsCutToItsBudgetLosesOnlyItsOldestFiles() throws IOException {
+    SegmentedLog log = openWithTwoShards();
+    for (int index = 2; index <= 100; index++) {
+      log.append(0, entry(index, "x".repeat(200)));
+      log.flush();
+    }
+    long budgetBytes = log.bytes() * 3 / 4;
+    assertThat(log.cutsToKeepOnly(log.bytes())).isEmpty();
+
+    long cutIndex = requireNonNull(log.cutsToKeepOnly(budgetBytes).get(0));
+    log.append(0, stateAt(new Position(1, cutIndex), 100));
+    log.flush();
+
+    assertThat(cutIndex).isBetween(15L, 45L);
+    assertThat(log.cutsToKeepOnly(budgetBytes)).isEmpty();
+    assertThat(log.read(0, cutIndex + 1, 1)).hasSize(1);
+  }
+
+  @Test
   void entriesThatAreCarriedForwardHoldNoFileBack() throws IOException {
     SegmentedLog log = openWithTwoShards();
     for (int index = 2; index <= 100; index++) {
