@@ -1,6 +1,7 @@
 package io.fencepost.core;
 
 import static io.fencepost.core.TiedTable.BED;
+import static io.fencepost.core.TiedTable.NOWHERE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.port.Storage.Table;
@@ -58,6 +59,50 @@ final class MergerTest {
       wards.world.within(3_000, wards.world::splitSomewhere);
       wards.awaitAllDelivered(120_000);
       assertThat(wards.table.conflicts).as("seed %d", seed).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aSilentShardDelaysNoUntiedUpdateOfTheOthersForMoreThanASecond(int shard) {
+    Wards wards = calm(shard, 4);
+    wards.run("before", 100);
+    wards.awaitAllDelivered(10_000);
+    long silent = wards.world.leaders().get(shard).range().getFrom();
+    wards.world.cutOff.add(silent);
+    wards.run("w", 2_000);
+
+    assertThatVisitorsArriveWithinASecond(wards);
+    wards.world.cutOff.clear();
+    wards.awaitAllDelivered(20_000);
+    assertThat(wards.table.conflicts).isZero();
+  }
+
+  @Test
+  void norDoesALockedRowBehindWhichTiedUpdatesPileUp() {
+    Wards wards = calm(1, 4);
+    wards.run("before", 100);
+    wards.awaitAllDelivered(10_000);
+    wards.table.locked.add("x");
+    wards.move("x", BED + 1);
+    IntStream.range(0, 20).forEach(ward -> wards.run("w" + ward + "-", 1_500));
+
+    assertThatVisitorsArriveWithinASecond(wards);
+    wards.table.locked.clear();
+    wards.awaitAllDelivered(20_000);
+    assertThat(wards.table.conflicts).isZero();
+  }
+
+  /** For twelve seconds, each of some patients gets an update a second that is tied to nothing. */
+  private static void assertThatVisitorsArriveWithinASecond(Wards wards) {
+    for (int second = 0; second < 12; second++) {
+      IntStream.range(0, 8).forEach(i -> wards.move("visitor" + i, NOWHERE));
+      wards.world.pass(1_000);
+      for (int i = 0; i < 8; i++) {
+        assertThat(wards.table.places.get("visitor" + i))
+            .as("visitor %d in second %d", i, second)
+            .hasSize(second + 1);
+      }
     }
   }
 

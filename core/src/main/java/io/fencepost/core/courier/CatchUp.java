@@ -16,9 +16,6 @@ final class CatchUp {
   private static final int MAX_NAMED_CHAINS = 1_000;
   private static final int MAX_ENTRIES_IN_HAND = 8 * Batch.MAX_ENTRIES;
 
-  /** One batch is in flight, and an update without backlog waits behind the rest. */
-  private static final int MAX_ENTRIES_OUT_OF_TURN = 2 * Batch.MAX_ENTRIES;
-
   /** The sweep leaves room in hand for live updates. */
   private static final int MAX_ENTRIES_IN_HAND_TO_SWEEP = 5 * Batch.MAX_ENTRIES;
 
@@ -91,8 +88,9 @@ final class CatchUp {
     if (chains.isFetching()) {
       return;
     }
+    // Beside the order, most of what is in hand may be the merger's.
     boolean hasRoom =
-        chains.fetchedEntries() < (onlyLive ? MAX_ENTRIES_OUT_OF_TURN : MAX_ENTRIES_IN_HAND);
+        onlyLive ? !chains.liveFillsBatch() : chains.fetchedEntries() < MAX_ENTRIES_IN_HAND;
     int bytes =
         hasRoom ? fetchBudget.roomToRead(queue.bytes(), chains.fetchedBytes(), mayBeDown) : 0;
     List<Chain> named = new ArrayList<>(chains.nextToRead(Wait.LOOK, MAX_NAMED_CHAINS));

@@ -76,7 +76,6 @@ final class Chains {
   private boolean fetching;
   private long fetchedEntries;
   private long fetchedBytes;
-  private long lentEntries;
 
   Chains(ApplyQueue queue, SentTokens sentTokens) {
     this.sentTokens = sentTokens;
@@ -106,7 +105,11 @@ final class Chains {
   }
 
   boolean backlogFillsBatch() {
-    return turns.backlogFillsBatch();
+    return turns.fillsBatch(Wait.BACKLOG_BATCH);
+  }
+
+  boolean liveFillsBatch() {
+    return turns.fillsBatch(Wait.LIVE_BATCH);
   }
 
   boolean hasBacklogToRead() {
@@ -117,9 +120,8 @@ final class Chains {
     return fetching;
   }
 
-  /** Without those that are lent, which the merger bounds. */
   long fetchedEntries() {
-    return Math.max(0, fetchedEntries - lentEntries);
+    return fetchedEntries;
   }
 
   long fetchedBytes() {
@@ -166,11 +168,6 @@ final class Chains {
   void lend(Chain chain, QueueEntry entry, Loan loan) {
     turns.remove(chain);
     loan.add(chain, entry);
-    lentEntries++;
-  }
-
-  void gotBack(int entries) {
-    lentEntries -= entries;
   }
 
   /** It must then be told of the read, by {@link #fetched}. */

@@ -6,7 +6,6 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import io.fencepost.core.port.Workers;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Backlog;
 import io.fencepost.core.state.MemoryQueue;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.core.state.QueueStep;
@@ -185,18 +184,19 @@ final class CommitOrder implements Lender.Source {
     List<QueueStep> steps = nextSteps(most, /* takesUpLine= */ true);
     oldestMillis = steps.isEmpty() ? Long.MAX_VALUE : steps.get(0).timeMillis();
     requireNonNull(agenda).keepAhead(loan.items.size() + 2 * most);
-    Fetch fetch = fetchFor(steps.subList(0, fitting(steps, most, loan)));
-    if (fetch.named.isEmpty()) {
+    List<Fetch.Found> lacking = lackingFor(steps.subList(0, fitting(steps, most, loan)));
+    if (lacking.isEmpty()) {
       extend(loan, steps, most);
       gathered.run();
       return;
     }
-    Backlog backlog = queue.backlog();
     chains.beginFetch();
-    fetchers.run(
-        () -> fetch.read(backlog, "", /* sweepEntries= */ 0, /* anyParked= */ false),
-        done -> {
-          for (Fetch.Found found : done.named) {
+    Fetch.sideBySide(
+        lacking,
+        queue.backlog(),
+        fetchers,
+        () -> {
+          for (Fetch.Found found : lacking) {
             Chain chain = requireNonNull(chains.inHand(found.entity));
             chains.fetched(chain, found.entries, found.complete);
           }
@@ -336,7 +336,7 @@ final class CommitOrder implements Lender.Source {
     return queue.catchUpCap() > 0 && !requireNonNull(agenda).isDone();
   }
 
-  private Fetch fetchFor(List<QueueStep> steps) {
+  private List<Fetch.Found> lackingFor(List<QueueStep> steps) {
     Map<Chain, Fetch.Found> lacking = new LinkedHashMap<>();
     for (QueueStep step : steps) {
       chains.adopt(step.entity());
@@ -355,9 +355,7 @@ final class CommitOrder implements Lender.Source {
       }
     }
     lacking.keySet().forEach(chains::holdForRead);
-    Fetch fetch = new Fetch(2 * Batch.FULL_BYTES);
-    fetch.named.addAll(lacking.values());
-    return fetch;
+    return List.copyOf(lacking.values());
   }
 
   private static long lastRead(Chain chain) {

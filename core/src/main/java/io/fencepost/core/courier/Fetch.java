@@ -1,7 +1,11 @@
 package io.fencepost.core.courier;
 
+import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
+import io.fencepost.core.port.Workers;
 import io.fencepost.core.state.Backlog;
 import io.fencepost.core.state.QueueEntry;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** One bounded read of a backlog: some named chains, then the sweep's next stretch. */
 final class Fetch {
   private static final int MAX_ENTRIES = 2 * Batch.MAX_ENTRIES;
+  private static final int MOST_WORKERS = 4;
+  private static final int LEAST_CHAINS_OF_A_WORKER = 100;
 
   /** Some of one entity's entries, from its oldest unconfirmed one on. */
   static final class Found {
@@ -52,6 +58,27 @@ final class Fetch {
 
   Fetch(int fullBytes) {
     this.fullBytes = fullBytes;
+  }
+
+  /**
+   * Reads those chains, of which there must be some, on several workers. They lie all over the
+   * disk, and one worker would wait for one read at a time.
+   */
+  static void sideBySide(List<Found> chains, Backlog backlog, Workers workers, Runnable done) {
+    int each = IntMath.divide(chains.size(), MOST_WORKERS, RoundingMode.CEILING);
+    List<List<Found>> shares = Lists.partition(chains, Math.max(LEAST_CHAINS_OF_A_WORKER, each));
+    int[] open = {shares.size()};
+    for (List<Found> share : shares) {
+      Fetch fetch = new Fetch(Batch.FULL_BYTES);
+      fetch.named.addAll(share);
+      workers.run(
+          () -> fetch.read(backlog, "", /* sweepEntries= */ 0, /* anyParked= */ false),
+          same -> {
+            if (--open[0] == 0) {
+              done.run();
+            }
+          });
+    }
   }
 
   /** Runs on a worker, which has this object to itself until it is done. */

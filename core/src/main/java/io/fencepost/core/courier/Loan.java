@@ -107,6 +107,5 @@ final class Loan {
     }
     front.clear();
     settled += count;
-    chains.gotBack(count);
   }
 }

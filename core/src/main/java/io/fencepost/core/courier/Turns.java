@@ -44,10 +44,10 @@ final class Turns {
     return count;
   }
 
-  boolean backlogFillsBatch() {
+  boolean fillsBatch(Wait wait) {
     long entries = 0;
     long bytes = 0;
-    for (Chain chain : listOf(Wait.BACKLOG_BATCH)) {
+    for (Chain chain : listOf(wait)) {
       entries += chain.entriesToSend();
       bytes += (long) chain.entriesToSend() * chain.oldestInHand().bytes();
       if (entries >= Batch.MAX_ENTRIES || bytes >= Batch.FULL_BYTES) {

@@ -45,6 +45,9 @@ import java.util.stream.Stream;
 
 /** What the replicas on one node share. */
 final class Surroundings implements AutoCloseable {
+  /** Beside one for each database, since a backlog in the order of commits is read by several. */
+  private static final int SPARE_FETCHERS = 8;
+
   private static final int WORKERS = 4;
   private static final int PATCHERS = 2;
   private static final int DISK_THREADS = 4;
@@ -284,7 +287,7 @@ final class Surroundings implements AutoCloseable {
 
   /** For each list that the node hears of. */
   void prepareFor(List<Database> databases) {
-    int threads = Math.max(databases.size(), fetchers.getMaximumPoolSize());
+    int threads = Math.max(databases.size() + SPARE_FETCHERS, fetchers.getMaximumPoolSize());
     fetchers.setMaximumPoolSize(threads);
     fetchers.setCorePoolSize(threads);
     for (Database database : databases) {

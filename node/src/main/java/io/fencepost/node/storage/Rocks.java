@@ -38,6 +38,9 @@ final class Rocks implements AutoCloseable {
   private final List<ColumnFamilyHandle> families;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
 
+  /** A backlog's rows are read once, and would only push others out of the cache. */
+  private final ReadOptions uncached = new ReadOptions().setFillCache(false);
+
   private final CompactRangeOptions compacting =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
 
@@ -103,7 +106,9 @@ final class Rocks implements AutoCloseable {
 
   byte @Nullable [] get(Table table, byte[] key) {
     try {
-      return db.get(family(table), key);
+      return table == Table.BACKLOG
+          ? db.get(family(table), uncached, key)
+          : db.get(family(table), key);
     } catch (RocksDBException e) {
       throw failedRead(e);
     }
@@ -197,6 +202,7 @@ final class Rocks implements AutoCloseable {
     families.forEach(ColumnFamilyHandle::close);
     db.close();
     unlogged.close();
+    uncached.close();
     compacting.close();
   }
 
