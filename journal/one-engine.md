@@ -32,6 +32,27 @@ Refusing beside *any* such peer lost: one forgotten machine would keep every oth
 
 **Later upgrades.** A test against a pinned commit of format 9 would go stale while that format may still change. `RollingUpgradeTest` instead builds the present sources once more, with the format and the greeting raised by one, and rolls on to that build and back.
 
+## Deleting the gates
+
+Some 30 constants said which format each addition needed, and leaders asked before they logged one. Since no node before format 9 can be a peer, all those questions had one answer.
+Deleting them, and the seams that served two engines, took away 1,688 lines and added 704.
+
+| what an entry is stamped with | verdict |
+| --- | --- |
+| The newest format that this build reads | Lost. The next release would stop its old followers with its first entry, and could not roll |
+| **Format 9, which every peer reads** | A later release adds a gate only for what it brings |
+
+| how a forgotten old node is kept out of the API port | verdict |
+| --- | --- |
+| Spell the addressee of calls in a new way | Lost. The oldest releases ignore that header, and the new command could no longer show an old cluster's status |
+| **A node's answer to "whom do you lead" names its format** | One without it counts as silent, so nothing is passed to it and no charter is taken from it. The command makes no change through such a node |
+
+`Logs` and `UnopenedLogs` stay. Without them, three classes would each need a branch for a log that could not be opened.
+
+**The simulator had never run the branch that nodes run.** Rounds were spaced in one way for SOFAJRaft and in another for our engine, and the simulator had the first.
+With the second, three of its tests never ended. A leader whose idle entry was waiting for its gap asked for its next tick in the past, and so spun until the gap was over.
+On a node that cost at most 2 ms of a loop each time, which no test could notice.
+
 ## Wrong guesses
 
 - The program that makes fixtures paused a database before its override. Since format 8 an override imports every database, so its updates then never got an answer. The fixtures of format 8 pause it afterwards.
