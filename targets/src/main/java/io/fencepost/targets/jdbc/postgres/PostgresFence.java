@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,9 @@ final class PostgresFence implements FenceTable {
   private final String fence;
   private final boolean keepsValues;
   private final LocalSettings localSettings = new LocalSettings();
+
+  /** An update that goes singly needs one each time, so each form is put together only once. */
+  private final Map<List<?>, String> updates = new ConcurrentHashMap<>();
 
   /** The database's, as of the latest statement. */
   private volatile Charset encoding = UTF_8;
@@ -316,7 +320,20 @@ final class PostgresFence implements FenceTable {
     if (byPlace) {
       arrays.add(known);
     }
-    return noticing(updateSql(round.size(), column, byPlace), arrays, places);
+    String sql =
+        updates.computeIfAbsent(
+            Arrays.asList(round.size() == 1, column, byPlace),
+            form -> updateSql(round.size(), column, byPlace));
+    return noticing(
+        sql,
+        round.size() == 1 ? Lists.transform(arrays, PostgresFence::onlyElementOf) : arrays,
+        places);
+  }
+
+  private static Object onlyElementOf(Object array) {
+    return array instanceof long[] numbers
+        ? (Object) numbers[0]
+        : new PostgresPipelines.Untyped(((String[]) array)[0]);
   }
 
   /** A write that tells where its rows went, if they will be read back. */
@@ -365,7 +382,7 @@ final class PostgresFence implements FenceTable {
   /** The planner takes any set for several rows, and might scan a small table for each update. */
   private static String givenRows(int rows, List<String> types) {
     return rows == 1
-        ? types.stream().map(it -> "(?::" + it + "[])[1]").collect(joining(", ", "(SELECT ", ")"))
+        ? types.stream().map(it -> "?::" + it).collect(joining(", ", "(SELECT ", ")"))
         : types.stream().map(PostgresFence::arrayOf).collect(joining(", ", "unnest(", ")"));
   }
 

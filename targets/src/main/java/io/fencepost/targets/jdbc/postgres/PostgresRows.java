@@ -21,8 +21,10 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -40,6 +42,11 @@ final class PostgresRows implements TableSql {
   private final String declaredKeyType;
   private final String keyType;
   private final PostgresRead reading;
+
+  /** Each form is put together only once, since updates that go singly need one each. */
+  private final Map<List<Object>, String> updates = new HashMap<>();
+
+  private final String readingOne;
   private final List<PostgresColumn> columns = new ArrayList<>();
 
   PostgresRows(
@@ -61,6 +68,9 @@ final class PostgresRows implements TableSql {
             .map(it -> new PostgresRead.Value(it.name(), it.selected(), it.mayBeLarge()))
             .toList();
     reading = new PostgresRead(layout.key(), values, fromKeys());
+    readingOne =
+        "%s FROM %s WHERE %s %s (?::text[]::%s[])[1]"
+            .formatted(reading.select(), layout.table(), layout.key(), ofKeys("="), keyType);
   }
 
   @Override
@@ -151,14 +161,10 @@ final class PostgresRows implements TableSql {
   /** A long chain's rounds have one key each. For a list, the server would plan each anew. */
   @Override
   public void readBack(List<String> keys, RowVisitor visitor) throws SQLException {
-    String from =
-        keys.size() == 1
-            ? " FROM %s WHERE %s %s (?::text[]::%s[])[1]"
-                .formatted(layout.table(), layout.key(), ofKeys("="), keyType)
-            : fromKeys();
+    String sql = keys.size() == 1 ? readingOne : reading.select() + fromKeys();
     Sql.queue(
         connection,
-        Step.of(reading.select() + from, array(keys))
+        Step.of(sql, array(keys))
             .eachRow(row -> visitor.visit(rowOf(row, ReadBudget.inPassing()))));
   }
 
@@ -221,9 +227,10 @@ final class PostgresRows implements TableSql {
 
   @Override
   public void update(List<Row> rows, Set<Integer> unchanged, MetCheck check) throws SQLException {
-    Step update =
-        Step.of(updateSql(rows.size(), unchanged), List.of(json(rows, unchanged)))
-            .under(FOR_TRIGGERS);
+    String sql =
+        updates.computeIfAbsent(
+            List.of(rows.size() == 1, unchanged), form -> updateSql(rows.size(), unchanged));
+    Step update = Step.of(sql, List.of(json(rows, unchanged))).under(FOR_TRIGGERS);
     Sql.queue(connection, update.counting(met -> check.check(met, rows.size())));
   }
 
