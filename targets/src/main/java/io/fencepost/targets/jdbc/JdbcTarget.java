@@ -201,10 +201,15 @@ public final class JdbcTarget implements StampedTarget {
       return backlogPlaces.inTurn(writes.size(), () -> deliver(writes, mayLead));
     }
     if (Lanes.maySuit(deliveries, writes)) {
-      Lanes lanes = new Lanes(deliveries, writes, (some, role) -> deliver(some, mayLead, role));
+      Lanes lanes =
+          new Lanes(
+              deliveries,
+              writes,
+              backlogPlaces.size(),
+              (some, role) -> deliver(some, mayLead, role));
       return calls
           .submit(connection -> deliveries.ties().forBatch(connection, writes.size()))
-          .thenCompose(ties -> lanes.run(ties, backlogPlaces.size()));
+          .thenCompose(lanes::run);
     }
     return Restores.lockGaps(dialect, strategy, writes)
         ? deliverInTurn(writes, mayLead)

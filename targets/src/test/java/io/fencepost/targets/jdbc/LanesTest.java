@@ -35,9 +35,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 @EnumSource(Server.class)
 class LanesTest extends OnEachServer {
   private static final int HISTORIES = Integer.getInteger("histories", 1);
-  private static final int UPDATES = 900;
+  private static final int UPDATES = 1_000;
   private static final int PATIENTS = 150;
-  private static final int ADMITTED = 140;
+  private static final int ADMITTED = 100;
   private static final int BEDS = 4;
 
   enum Way {
@@ -65,7 +65,7 @@ class LanesTest extends OnEachServer {
       history.forEach(write -> assertThat(verdicts(singly, write)).containsExactly(APPLIED));
       List<String> expected = contents();
 
-      // An admission is tied, and would keep its patient's later updates out of the lanes.
+      // Those who are admitted in a batch have their later updates in its second lanes.
       open(way).apply(history.subList(0, ADMITTED)).join();
       assertThat(deliverThroughCrashes(way, history.subList(ADMITTED, UPDATES), random))
           .as("lanes")
@@ -141,6 +141,24 @@ class LanesTest extends OnEachServer {
   }
 
   @Test
+  void whatFollowsItsEntitysLastTiedUpdateGoesInLanesToo() {
+    Target target = open(Way.COLUMNS);
+    List<Write> batch = new ArrayList<>();
+    for (int n = 0; n < 600; n++) {
+      // Each is admitted, and moves in its third update to the bed that another has just left.
+      int patient = n % 50;
+      batch.add(next("p" + patient, new Stay(n < 100 ? patient + 1 : patient, null)).build());
+    }
+
+    List<Answer> answers = target.apply(batch).join();
+
+    assertThat(answers).extracting(Answer::getVerdict).containsOnly(APPLIED);
+    int inOrder = answers.get(0).getLane();
+    assertThat(answers.subList(0, 150)).allMatch(it -> it.getLane() == inOrder);
+    assertThat(answers.subList(150, 600)).allMatch(it -> it.getLane() > inOrder);
+  }
+
+  @Test
   void anEventThatAsksForItsOwnPartsNumberGetsIt() {
     open(Way.COLUMNS);
     String number = server.either("currval('audit_n_seq')", "(SELECT max(n) FROM audit)");
@@ -188,11 +206,11 @@ class LanesTest extends OnEachServer {
     int mostLanes = 0;
     for (int round = 0; !open.isEmpty(); round++) {
       List<Write> batch =
-          List.copyOf(open.subList(0, Math.min(open.size(), 650 + random.nextInt(200))));
+          List.copyOf(open.subList(0, Math.min(open.size(), 800 + random.nextInt(100))));
       boolean crashes = round % 3 < 2;
       boolean killsServer = round == 1;
       AtomicInteger transactionsLeft =
-          new AtomicInteger(crashes ? 1 + random.nextInt(3) : Integer.MAX_VALUE);
+          new AtomicInteger(crashes ? 1 + random.nextInt(4) : Integer.MAX_VALUE);
       BooleanSupplier lives =
           () -> {
             int left = transactionsLeft.getAndDecrement();

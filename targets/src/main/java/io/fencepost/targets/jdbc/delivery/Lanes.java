@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.KeyHash;
@@ -14,8 +15,10 @@ import io.fencepost.targets.jdbc.ties.TyingFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Answers one batch of a database whose entities are tied together. Most of its updates are tied to
  * nothing all the same. Those go first, in lanes that run side by side, each a {@link Delivery} on
  * a connection of its own. A lane learns from the rows that it has locked which updates are tied,
- * and leaves them. One more delivery then takes all that is left, in the order of commits.
+ * and leaves them. One more delivery then takes what is left, in the order of commits. The untied
+ * updates that have only waited for one of their own entity's follow in lanes again.
  *
  * <p>An entity stays in one lane, and a lane is a stretch of the keys' hashes, so that a shard has
  * to keep witnesses of only a few. See journal/lanes.md.
@@ -62,13 +66,20 @@ public final class Lanes {
 
   private final Delivery.Shared shared;
   private final List<Write> batch;
+  private final int mostLanes;
   private final Deliverer deliverer;
   private final List<Answer> answers;
+
+  /** The entities with a write that has failed in a lane, perhaps only after a commit. */
+  private final Set<String> tried = new HashSet<>();
+
   private @Nullable Throwable failure;
   private boolean hasUnreached;
+  private boolean isUntied;
   private int ended;
 
-  public Lanes(Delivery.Shared shared, List<Write> batch, Deliverer deliverer) {
+  public Lanes(Delivery.Shared shared, List<Write> batch, int mostLanes, Deliverer deliverer) {
+    this.mostLanes = mostLanes;
     this.shared = shared;
     this.batch = batch;
     this.deliverer = deliverer;
@@ -83,14 +94,18 @@ public final class Lanes {
                 || batch.stream().anyMatch(write -> isTroubled(shared, write)));
   }
 
-  public CompletableFuture<List<Answer>> run(Ties ties, int mostLanes) {
+  public CompletableFuture<List<Answer>> run(Ties ties) {
     Optional<TyingFields> tying = shared.ties().tyingFields(ties).filter(it -> ties.needOrder());
     if (tying.isEmpty()) {
       return deliverer.deliver(batch, Role.ALONE);
     }
-    Role role = new Role(Optional.of(new Lane(ties, tying.get())), false);
+    Lane lane = new Lane(ties, tying.get());
+    return deliverInLanes(hopefulBy(lane.tying()), lane).thenCompose(done -> deliverTheRest(lane));
+  }
+
+  private CompletableFuture<?> deliverInLanes(List<Integer> all, Lane lane) {
     List<CompletableFuture<?>> lanes = new ArrayList<>();
-    for (List<Integer> places : divide(hopefulBy(tying.get()), mostLanes)) {
+    for (List<Integer> places : divide(all)) {
       List<Write> writes = writesAt(places);
       writes.set(
           0,
@@ -101,11 +116,10 @@ public final class Lanes {
               .build());
       lanes.add(
           deliverer
-              .deliver(writes, role)
+              .deliver(writes, new Role(Optional.of(lane), /* othersPass= */ false))
               .handle((given, thrown) -> endLane(places, given, thrown)));
     }
-    return CompletableFuture.allOf(lanes.toArray(CompletableFuture[]::new))
-        .thenCompose(done -> deliverTheRest());
+    return CompletableFuture.allOf(lanes.toArray(CompletableFuture[]::new));
   }
 
   /** A lane would have to be halved again and again to find it once more. */
@@ -131,7 +145,7 @@ public final class Lanes {
   }
 
   /** Into lanes of about the same length, each in the batch's order. */
-  private List<List<Integer>> divide(List<Integer> places, int mostLanes) {
+  private List<List<Integer>> divide(List<Integer> places) {
     int count = Math.max(1, Math.min(mostLanes, places.size() / WRITES_OF_A_LANE));
     long[] hashes =
         places.stream().mapToLong(it -> KeyHash.of(batch.get(it).getEntity())).toArray();
@@ -166,12 +180,12 @@ public final class Lanes {
         continue;
       }
       if (FINAL.contains(answer.getVerdict())) {
-        answers.set(places.get(i), answer.toBuilder().setLane(number).build());
+        settle(places.get(i), answer, number);
         continue;
       }
       left.add(entity);
       if (hasVerdict(answer)) {
-        answers.set(places.get(i), Answer.newBuilder().setTriedBefore(true).build());
+        tried.add(entity);
       } else {
         answers.set(places.get(i), answer);
         hasUnreached |= !answer.getWaits();
@@ -184,7 +198,7 @@ public final class Lanes {
    * What a lane has not reached may be tied, so nothing that may be tied can go without it. And all
    * of it would be too much for one connection.
    */
-  private synchronized CompletableFuture<List<Answer>> deliverTheRest() {
+  private synchronized CompletableFuture<List<Answer>> deliverTheRest(Lane lane) {
     List<Integer> rest =
         IntStream.range(0, batch.size())
             .filter(it -> !hasVerdict(answers.get(it)))
@@ -202,12 +216,47 @@ public final class Lanes {
       return completedFuture(List.copyOf(answers));
     }
     boolean othersPass = answers.stream().anyMatch(it -> it.getVerdict() == Verdict.APPLIED);
-    CompletableFuture<List<Answer>> last =
-        deliverer.deliver(writesAt(rest), new Role(Optional.empty(), othersPass));
-    return hasAny
-        ? last.exceptionally(thrown -> Collections.nCopies(rest.size(), failed(thrown)))
-            .thenApply(given -> endRest(rest, given))
-        : last;
+    List<Integer> followers = followersAmong(rest, lane.tying());
+    Set<Integer> later = Set.copyOf(followers);
+    List<Integer> inOrder = rest.stream().filter(place -> !later.contains(place)).toList();
+    CompletableFuture<List<Answer>> pass =
+        deliverer.deliver(writesAt(inOrder), new Role(Optional.empty(), othersPass));
+    if (!hasAny && followers.isEmpty()) {
+      return pass;
+    }
+    return (hasAny
+            ? pass.exceptionally(thrown -> Collections.nCopies(inOrder.size(), failed(thrown)))
+            : pass)
+        .thenCompose(given -> deliverInLanes(endInOrder(inOrder, given, followers), lane))
+        .thenApply(done -> answers());
+  }
+
+  /**
+   * Those that come after their entities' last tied writes. A busy entity is tied now and then, and
+   * while the order is behind, a batch has little else. None, if they are too few for a lane.
+   */
+  private List<Integer> followersAmong(List<Integer> rest, TyingFields tying) {
+    if (batch.get(0).getOutOfTurn() || rest.size() <= WRITES_OF_A_LANE) {
+      return List.of();
+    }
+    Map<String, List<Integer>> followers = new HashMap<>();
+    Map<String, ByteString> parts = new HashMap<>();
+    for (int place : rest) {
+      Write write = batch.get(place);
+      List<Integer> own = followers.get(write.getEntity());
+      if (own == null
+          || write.getOnlyRehearsed()
+          || tying.tiesAfter(parts.get(write.getEntity()), write)) {
+        followers.put(write.getEntity(), new ArrayList<>());
+      } else {
+        own.add(place);
+      }
+      if (write.getKind() != Write.Kind.TOKEN_ONLY) {
+        parts.put(write.getEntity(), write.getValue());
+      }
+    }
+    List<Integer> all = followers.values().stream().flatMap(List::stream).sorted().toList();
+    return all.size() < WRITES_OF_A_LANE ? List.of() : all;
   }
 
   private boolean areAllTied(List<Integer> rest) {
@@ -217,22 +266,45 @@ public final class Lanes {
         .allMatch(place -> answers.get(place).getWaits());
   }
 
-  private synchronized List<Answer> endRest(List<Integer> rest, List<Answer> given) {
-    Set<String> tried = new HashSet<>();
-    for (int i = 0; i < rest.size(); i++) {
-      String entity = batch.get(rest.get(i)).getEntity();
-      if (answers.get(rest.get(i)).getTriedBefore()) {
-        tried.add(entity);
-      }
+  /** Returns those of the followers whose way is free now. */
+  private synchronized List<Integer> endInOrder(
+      List<Integer> places, List<Answer> given, List<Integer> followers) {
+    int number = ++ended;
+    isUntied = given.get(0).getUntied();
+    Map<String, Answer> inTheWay = new HashMap<>();
+    for (int i = 0; i < places.size(); i++) {
       // A courier heeds no verdict beside a wish for order. Its next batch is told.
-      Answer.Builder answer =
-          given.get(i).toBuilder().setLane(ended + 1).clearNeedsOrder().clearUntied();
-      if (answer.getVerdict() == Verdict.STALE && tried.contains(entity)) {
-        answer.setTriedBefore(true);
+      Answer answer = given.get(i).toBuilder().clearNeedsOrder().clearUntied().build();
+      settle(places.get(i), answer, number);
+      if (answer.getVerdict() != Verdict.APPLIED && answer.getVerdict() != Verdict.STALE) {
+        inTheWay.putIfAbsent(batch.get(places.get(i)).getEntity(), answer);
       }
-      answers.set(rest.get(i), answer.build());
     }
-    answers.set(0, answers.get(0).toBuilder().setUntied(given.get(0).getUntied()).build());
+    List<Integer> free = new ArrayList<>();
+    for (int place : followers) {
+      Answer earlier = inTheWay.get(batch.get(place).getEntity());
+      answers.set(
+          place, Answer.newBuilder().setWaits(earlier != null && earlier.getWaits()).build());
+      if (earlier == null) {
+        free.add(place);
+      }
+    }
+    return free;
+  }
+
+  private void settle(int place, Answer answer, int lane) {
+    boolean mayBeOwn =
+        answer.getVerdict() == Verdict.STALE && tried.contains(batch.get(place).getEntity());
+    answers.set(
+        place,
+        answer.toBuilder()
+            .setLane(lane)
+            .setTriedBefore(answer.getTriedBefore() || mayBeOwn)
+            .build());
+  }
+
+  private synchronized List<Answer> answers() {
+    answers.set(0, answers.get(0).toBuilder().setUntied(isUntied).build());
     return List.copyOf(answers);
   }
 

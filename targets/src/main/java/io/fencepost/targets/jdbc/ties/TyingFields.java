@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What ties an update to other entities'. One that changes none of these fields of its part,
@@ -91,6 +92,23 @@ public record TyingFields(
     return write.getKind() == Write.Kind.RESTORE
         || write.getKind() == Write.Kind.UPDATE && write.getValue().isEmpty()
         || write.getEventsList().stream().anyMatch(event -> tiedEvents.contains(event.getType()));
+  }
+
+  /**
+   * @param before the part that the write replaces, if that is known
+   */
+  public boolean tiesAfter(@Nullable ByteString before, Write write) {
+    if (tiesWhateverTheRow(write) || write.getKind() == Write.Kind.TOKEN_ONLY) {
+      return tiesWhateverTheRow(write);
+    }
+    try {
+      return before == null
+          || before.isEmpty()
+          || !fields.isEmpty()
+              && !Fields.split(before, fields).equals(Fields.split(write.getValue(), fields));
+    } catch (RejectedValue unreadable) {
+      return true;
+    }
   }
 
   /**
