@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import java.util.ArrayList;
 import io.fencepost.cli.cluster.BackupCommand;
 import io.fencepost.cli.cluster.InitCommand;
 import io.fencepost.cli.cluster.NodesCommand;
@@ -41,9 +42,17 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = Main.Version.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    usageHelpAutoWidth = true,
-    subcommands = {
-      ClusterCommand.class,
+    usageHelpAutoWidth = true)
+public final class Main {
+  /** A script may retry after any other failure of a write, but not blindly after this one. */
+  public static final int OUTCOME_UNKNOWN = 3;
+
+  /** The command did its work, but what it printed was lost. The number is that of sysexits.h. */
+  private static final int OUTPUT_LOST = 74;
+
+  private static final List<String> HELP_OPTIONS = List.of("-h", "--help", "-V", "--version");
+
+  private static final List<Class<?>> COMMANDS = List.of(      ClusterCommand.class,
       NodeCommand.class,
       InitCommand.class,
       GetCommand.class,
@@ -56,16 +65,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NodesCommand.class,
       ShardsCommand.class,
       StoreCommand.class,
-      HelpCommand.class,
-    })
-public final class Main {
-  /** A script may retry after any other failure of a write, but not blindly after this one. */
-  public static final int OUTCOME_UNKNOWN = 3;
-
-  /** The command did its work, but what it printed was lost. The number is that of sysexits.h. */
-  private static final int OUTPUT_LOST = 74;
-
-  private static final List<String> HELP_OPTIONS = List.of("-h", "--help", "-V", "--version");
+      HelpCommand.class);
 
   static final class Version implements CommandLine.IVersionProvider {
     @Override
@@ -78,7 +78,7 @@ public final class Main {
 
   public static void main(String[] arguments) {
     tuneNetty();
-    System.exit(commandLine().execute(arguments));
+    System.exit(commandLine(arguments).execute(arguments));
   }
 
   /** Netty reads these once, when it is loaded. journal/wire.md has what they save. */
@@ -90,11 +90,19 @@ public final class Main {
     System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
   }
 
-  public static CommandLine commandLine() {
-    CommandLine line = new CommandLine(new Main());
+  /** It takes half a second to load all commands, so one that the arguments name is loaded alone. */
+  public static CommandLine commandLine(String... arguments) {
+    List<Class<?>> commands = new ArrayList<>(COMMANDS);
     if (Main.class.getResource("lab/LabCommands.class") != null) {
-      LabCommands.all().forEach(line::addSubcommand);
+      commands.addAll(LabCommands.all());
     }
+    String first = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> named =
+        commands.stream()
+            .filter(it -> it != HelpCommand.class && it.getAnnotation(Command.class).name().equals(first))
+            .toList();
+    CommandLine line = new CommandLine(new Main());
+    (named.isEmpty() ? commands : named).forEach(line::addSubcommand);
     return line.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionStrategy(Main::runUnlessGarbled)
