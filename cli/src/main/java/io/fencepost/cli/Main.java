@@ -1,6 +1,5 @@
 package io.fencepost.cli;
 
-import java.util.ArrayList;
 import io.fencepost.cli.cluster.BackupCommand;
 import io.fencepost.cli.cluster.InitCommand;
 import io.fencepost.cli.cluster.NodesCommand;
@@ -18,6 +17,7 @@ import io.fencepost.node.base.Build;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -52,20 +52,22 @@ public final class Main {
 
   private static final List<String> HELP_OPTIONS = List.of("-h", "--help", "-V", "--version");
 
-  private static final List<Class<?>> COMMANDS = List.of(      ClusterCommand.class,
-      NodeCommand.class,
-      InitCommand.class,
-      GetCommand.class,
-      PatchCommand.class,
-      EditCommand.class,
-      StatusCommand.class,
-      DatabaseCommand.class,
-      ImportCommand.class,
-      BackupCommand.class,
-      NodesCommand.class,
-      ShardsCommand.class,
-      StoreCommand.class,
-      HelpCommand.class);
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          ClusterCommand.class,
+          NodeCommand.class,
+          InitCommand.class,
+          GetCommand.class,
+          PatchCommand.class,
+          EditCommand.class,
+          StatusCommand.class,
+          DatabaseCommand.class,
+          ImportCommand.class,
+          BackupCommand.class,
+          NodesCommand.class,
+          ShardsCommand.class,
+          StoreCommand.class,
+          HelpCommand.class);
 
   static final class Version implements CommandLine.IVersionProvider {
     @Override
@@ -90,7 +92,9 @@ public final class Main {
     System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
   }
 
-  /** It takes half a second to load all commands, so one that the arguments name is loaded alone. */
+  /**
+   * It takes half a second to load all commands, so one that the arguments name is loaded alone.
+   */
   public static CommandLine commandLine(String... arguments) {
     List<Class<?>> commands = new ArrayList<>(COMMANDS);
     if (Main.class.getResource("lab/LabCommands.class") != null) {
@@ -99,7 +103,9 @@ public final class Main {
     String first = arguments.length == 0 ? "" : arguments[0];
     List<Class<?>> named =
         commands.stream()
-            .filter(it -> it != HelpCommand.class && it.getAnnotation(Command.class).name().equals(first))
+            .filter(
+                it ->
+                    it != HelpCommand.class && it.getAnnotation(Command.class).name().equals(first))
             .toList();
     CommandLine line = new CommandLine(new Main());
     (named.isEmpty() ? commands : named).forEach(line::addSubcommand);

@@ -106,6 +106,7 @@ public final class Checkup {
         Map.copyOf(Maps.transformValues(peers, it -> it.figures.getSlowness())),
         Slowness.copes(own, heard));
     return own.toBuilder()
+        .setPleads(judge.pleads())
         .setSlowness(measured.fitness() == Fitness.SLOW ? measured.why() : "")
         .build();
   }

@@ -2,8 +2,11 @@ package io.fencepost.node.fitness;
 
 import io.fencepost.node.fitness.Finding.Handicap;
 import io.fencepost.protocol.Figures;
+import io.fencepost.protocol.Fitness;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this node should leave the lead to its peers, from its figures and theirs
@@ -11,6 +14,10 @@ import java.util.List;
  *
  * <p>A node that leads nothing may look well for that very reason. So it is on probation before it
  * leads again, and for longer after each relapse.
+ *
+ * <p>A node that leads its peers' shards too may look slow for that very reason. So the slow never
+ * become a majority. The one that would make them so <em>pleads</em> instead, which ends the
+ * others' probation (journal/no-room-to-move.md).
  */
 final class Judge {
   /** Between two looks. */
@@ -19,6 +26,9 @@ final class Judge {
   static final Duration FIRST_PROBATION = Duration.ofSeconds(10);
   static final Duration LONGEST_PROBATION = Duration.ofMinutes(15);
   static final Duration FORGIVEN_AFTER = Duration.ofMinutes(10);
+
+  /** For its peers to take their shards back, and for its queue to go. */
+  static final Duration AFTER_A_PLEA = Duration.ofSeconds(8);
 
   private static final int PROBATION_GROWTH = 3;
   private static final Duration LEAST_DELAY = Duration.ofMillis(40);
@@ -45,6 +55,8 @@ final class Judge {
 
   private long probationNanos;
   private long wellSinceNanos;
+  private boolean pleads;
+  private @Nullable Long pleadedNanos;
 
   /**
    * @param tolerance is added to the least delays that count
@@ -66,10 +78,22 @@ final class Judge {
     starvedLooks = remember(starvedLooks, doubt.handicap() == Handicap.PROCESSOR);
     Finding cut = cuts.of(own, tempo.hiccupMicros() / 1_000, peers);
 
-    if (!slow.equals(Finding.NONE)
-        && Integer.bitCount(slowLooks) >= SLOW_LOOKS
-        && (slow.handicap() != Handicap.PROCESSOR || lacksProcessor)) {
+    boolean isSlow =
+        !slow.equals(Finding.NONE)
+            && Integer.bitCount(slowLooks) >= SLOW_LOOKS
+            && (slow.handicap() != Handicap.PROCESSOR || lacksProcessor);
+    boolean isConvicted = finding.fitness() == Fitness.SLOW;
+    pleads = isSlow && !isConvicted && isMajorityWith(peers, it -> !it.getSlowness().isEmpty());
+    if (pleads) {
+      pleadedNanos = nowNanos;
+    }
+
+    if (isSlow && (isConvicted || !hasJustPleaded(nowNanos))) {
       convict(slow, nowNanos);
+    } else if (isConvicted
+        && slow.equals(Finding.NONE)
+        && isMajorityWith(peers, it -> it.getPleads() || !it.getSlowness().isEmpty())) {
+      finding = Finding.NONE;
     } else if (!finding.equals(Finding.NONE) && Integer.bitCount(doubtfulLooks) >= LOOKS / 2) {
       wellSinceNanos = nowNanos;
     } else if (!cut.equals(Finding.NONE)) {
@@ -78,6 +102,20 @@ final class Judge {
       finding = Finding.NONE;
     }
     return finding;
+  }
+
+  boolean pleads() {
+    return pleads;
+  }
+
+  private boolean hasJustPleaded(long nowNanos) {
+    return pleadedNanos != null && nowNanos - pleadedNanos < AFTER_A_PLEA.toNanos();
+  }
+
+  /** Whether this node and those of its peers are most of all. */
+  private static boolean isMajorityWith(List<Figures> peers, Predicate<Figures> counts) {
+    return peers.size() >= LEAST_PEERS
+        && 2 * (1 + peers.stream().filter(counts).count()) > 1 + peers.size();
   }
 
   boolean asksForShares() {

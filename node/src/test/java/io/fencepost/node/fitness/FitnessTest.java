@@ -105,6 +105,45 @@ class FitnessTest {
   }
 
   @Test
+  void aNodeThatIsSlowedByAnothersShardsGetsThatOneBackAndKeepsItsOwn() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      SimulatedNodes nodes = putFirstOnProbation(seed);
+      Node second = nodes.all.get(1);
+
+      second.syncMillis = 150;
+      nodes.pass(5);
+      assertThat(nodes.first.handicap()).isEqualTo(NONE);
+      nodes.pass(4);
+      second.syncMillis = 1;
+      nodes.pass(30);
+
+      assertThat(second.changes).isEmpty();
+    }
+  }
+
+  @Test
+  void aNodeThatStaysSlowOnceTheOtherIsBackTakesItsPlace() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      SimulatedNodes nodes = putFirstOnProbation(seed);
+
+      nodes.all.get(1).syncMillis = 150;
+      nodes.pass(14);
+
+      assertThat(nodes.all).extracting(Node::handicap).containsExactly(NONE, DISK, NONE);
+    }
+  }
+
+  /** It has relapsed, and so has half a minute to wait. */
+  private static SimulatedNodes putFirstOnProbation(int seed) {
+    SimulatedNodes nodes = new SimulatedNodes(seed, 3);
+    nodes.first.congestionMillis = 500;
+    nodes.pass(21);
+    nodes.first.congestionMillis = 0;
+    assertThat(nodes.first.changes).containsExactly(LINKS, NONE, LINKS);
+    return nodes;
+  }
+
+  @Test
   void relapsesAreForgivenAfterALongTimeInGoodHealth() {
     SimulatedNodes nodes = new SimulatedNodes(1, 3);
     for (int bout = 0; bout < 2; bout++) {
