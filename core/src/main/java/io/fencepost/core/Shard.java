@@ -3,6 +3,9 @@ package io.fencepost.core;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.toMap;
 
+import io.fencepost.protocol.PreviewRewindRequest;
+import io.fencepost.protocol.RewindPreview;
+import io.fencepost.core.state.Rewinds;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.compare.Expectations;
@@ -240,7 +243,7 @@ public final class Shard {
 
   public boolean isPaused(Database database) {
     ApplyQueue queue = state.queues().named(database.getName());
-    return queue != null && queue.isPaused();
+    return queue != null && queue.isPausedByOperator();
   }
 
   /**
@@ -271,7 +274,7 @@ public final class Shard {
         reign.replayed(entry);
       }
       // Whatever a reign that has logged a loss has taken must not be answered from its records.
-      if (replayed != Replayed.APPLIED || Lineage.logsLoss(entry)) {
+      if (replayed != Replayed.APPLIED || Lineage.logsLoss(entry) || Rewinds.beginOrEndIn(entry)) {
         beganLeading(reign.term(), 0);
       }
     }
@@ -341,6 +344,14 @@ public final class Shard {
     } else {
       reign.merge(call, reply);
     }
+  }
+
+  /** Empty unless it serves that key hash, and has that database. */
+  public Optional<RewindPreview> previewRewind(PreviewRewindRequest request) {
+    ApplyQueue queue = state.queues().named(request.getDatabase());
+    return reign == null || queue == null || state.range().getFrom() != request.getFromHash()
+        ? Optional.empty()
+        : Optional.of(reign.rewinderOf(queue).preview(request.getId()));
   }
 
   /** Empty unless it serves. */

@@ -2,6 +2,8 @@ package io.fencepost.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.port.Databases;
@@ -65,6 +67,7 @@ final class SeededShards {
   }
 
   final Random random;
+  final SeededKept kept = new SeededKept(this);
 
   /** The first hashes of the shards that no other shard's courier reaches. */
   final Set<Long> cutOff = new HashSet<>();
@@ -342,7 +345,7 @@ final class SeededShards {
               (split, image) -> foundChild(image, tables),
               () -> 1L << 30);
       Shard replica =
-          new Shard(range, List.copyOf(databases), Settings.DEFAULTS, ports.beside(new Couriers()));
+          new Shard(range, List.copyOf(databases), Settings.DEFAULTS, ports.beside(new Couriers()).keeping(kept.of(replicas.size())));
       replicas.add(replica);
       disks.add(tables);
       return replica;
@@ -376,6 +379,11 @@ final class SeededShards {
           Consumer<List<HeldRow>> answered,
           Consumer<String> failed) {
         reach.read(database, entities, withValues, answered, failed);
+      }
+
+      @Override
+      public void epoch(Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
+        reach.epoch(database, answered, failed);
       }
 
       @Override

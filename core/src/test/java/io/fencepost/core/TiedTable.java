@@ -1,5 +1,7 @@
 package io.fencepost.core;
 
+import java.util.Optional;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.core.port.Databases;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
@@ -54,6 +56,10 @@ final class TiedTable implements Databases {
   /** Whether it answers that it is down, but has applied some of the writes. */
   boolean losesAnswers;
 
+  /** Of its server, or 0 if that cannot prove a fail-over. */
+  int timeline;
+
+  boolean readsFail;
   int conflicts;
   int offers;
 
@@ -74,6 +80,53 @@ final class TiedTable implements Databases {
     return all.get(all.size() - 1);
   }
 
+  long tokenOf(String patient) {
+    return tokens.getOrDefault(patient, 0L);
+  }
+
+  /** Returns what puts it back as it is now. */
+  Runnable copy() {
+    Runnable fence = copyOfFence();
+    Map<String, Integer> countsNow = Map.copyOf(counts);
+    Map<String, List<String>> placesNow = new HashMap<>();
+    places.forEach((patient, all) -> placesNow.put(patient, new ArrayList<>(all)));
+    return () -> {
+      fence.run();
+      counts.clear();
+      counts.putAll(countsNow);
+      places.clear();
+      places.putAll(placesNow);
+    };
+  }
+
+  Runnable copyOfFence() {
+    Map<String, Long> tokensNow = Map.copyOf(tokens);
+    return () -> {
+      tokens.clear();
+      tokens.putAll(tokensNow);
+    };
+  }
+
+  /** Someone else deletes its row. */
+  void free(String patient) {
+    counts.remove(placeOf(patient));
+    places.remove(patient);
+  }
+
+  @Override
+  public void epoch(Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
+    ServerEpoch now = ServerEpoch.newBuilder().setTimeline(timeline).build();
+    if (timeline == 0) {
+      answered.accept(Optional.empty());
+    } else {
+      world.within(3, () -> answered.accept(Optional.of(now)));
+    }
+  }
+
+  private boolean isForAnotherServer(Write write) {
+    return write.getCommittedUs() != 0 && write.hasEpoch() && write.getEpoch().getTimeline() != timeline;
+  }
+
   @Override
   public void offer(
       Database database, List<Write> writes, Consumer<List<Answer>> done, Consumer<String> failed) {
@@ -90,7 +143,7 @@ final class TiedTable implements Databases {
           if (losesAnswers) {
             answers(writes.subList(0, 1 + world.random.nextInt(writes.size())));
           }
-          if (down || losesAnswers) {
+          if (down || losesAnswers || writes.stream().anyMatch(this::isForAnotherServer)) {
             failed.accept("It is down");
           } else {
             List<Answer> answers = answers(writes);
@@ -116,7 +169,7 @@ final class TiedTable implements Databases {
                         .setToken(tokens.getOrDefault(it, 0L))
                         .build())
             .toList();
-    world.within(3, () -> answered.accept(rows));
+    world.within(3, readsFail ? () -> failed.accept("It is down") : () -> answered.accept(rows));
   }
 
   private List<Answer> answers(List<Write> writes) {

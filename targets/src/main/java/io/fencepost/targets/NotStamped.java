@@ -8,6 +8,11 @@ import java.sql.SQLException;
 public final class NotStamped extends SQLException {
   private static final long serialVersionUID = 1;
 
+  /** The same goes for a server that is not the one which the writes were meant for. */
+  public NotStamped(String why) {
+    super(why);
+  }
+
   public NotStamped() {
     super("The database is paused, or its fence does not bear its stamp.");
   }

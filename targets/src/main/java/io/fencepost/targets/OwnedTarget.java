@@ -3,6 +3,7 @@ package io.fencepost.targets;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.fencepost.protocol.ServerEpoch;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
@@ -225,6 +226,11 @@ public final class OwnedTarget implements Target {
   @Override
   public CompletableFuture<String> placeOfRows() {
     return fence.placeOfRows();
+  }
+
+  @Override
+  public CompletableFuture<Optional<ServerEpoch>> epoch() {
+    return fence.epoch();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.fencepost.targets;
 
+import io.fencepost.protocol.ServerEpoch;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
@@ -151,6 +152,11 @@ public interface Target extends RowSource, AutoCloseable {
   /** The same for every address that leads to a mapped table just now. Otherwise "". */
   default CompletableFuture<String> placeOfRows() {
     return CompletableFuture.completedFuture("");
+  }
+
+  /** Which server it has been within the last second. Empty unless that can prove a fail-over. */
+  default CompletableFuture<Optional<ServerEpoch>> epoch() {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /** Only a target that logs in with a password makes use of it. */

@@ -1,5 +1,6 @@
 package io.fencepost.cli.database;
 
+import io.fencepost.cli.repair.DatabaseRewindCommand;
 import io.fencepost.cli.repair.DatabaseGiveUpCommand;
 import io.fencepost.cli.repair.DatabaseLetByCommand;
 import io.fencepost.cli.repair.DatabaseLostCommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Command;
       DatabaseRetryCommand.class,
       DatabaseLetByCommand.class,
       DatabaseVerifyCommand.class,
+      DatabaseRewindCommand.class,
       DatabaseResyncCommand.class,
       DatabaseLostCommand.class,
       DatabaseCreateTablesCommand.class,

@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExamples:%n",
     footer = {
       "  fencepost database lost billing",
+      "  fencepost database lost billing --show",
       "  fencepost database lost billing --json --accept > lost.jsonl"
     })
 public final class DatabaseLostCommand implements Callable<Integer> {
@@ -46,10 +47,23 @@ public final class DatabaseLostCommand implements Callable<Integer> {
       description = "Takes each off the list once it is printed. Keep what is printed.")
   private boolean accept;
 
+  // It tells the department which orders are missing. It is off because a patient's data may end in
+  // a terminal or a log. Give it where that data may be seen. See journal/kept-updates.md.
+  @Option(
+      names = "--show",
+      description =
+          "Prints the lost updates themselves, as far as they are still kept: one JSON object on"
+              + " each line, with the part and the events.")
+  private boolean show;
+
   private long printed;
+  private long shown;
 
   @Override
   public Integer call() throws InterruptedException, IOException {
+    if (show && accept) {
+      throw new IllegalArgumentException("Give either --show or --accept.");
+    }
     try (ParkingCalls parking = new ParkingCalls(endpoints, name);
         ComparisonCalls calls = new ComparisonCalls(endpoints)) {
       if (accept) {
@@ -59,14 +73,27 @@ public final class DatabaseLostCommand implements Callable<Integer> {
       new Losses(calls, name)
           .forEachPage(
               page -> {
-                print(Losses.linesOf(page));
+                if (show) {
+                  show(new KeptLosses(calls, name).of(page));
+                  printed += Losses.linesOf(page).size();
+                } else {
+                  print(Losses.linesOf(page));
+                }
                 if (accept) {
                   accept(page, parking);
                 }
               });
     }
     System.err.printf("Ranges of lost updates%s: %d.%n", accept ? " accepted" : "", printed);
+    if (show) {
+      System.err.printf("Updates of those that are still kept: %d.%n", shown);
+    }
     return ExitCode.OK;
+  }
+
+  private void show(List<KeptLosses.Update> updates) {
+    updates.forEach(update -> System.out.print(ClusterStatus.toJson(update)));
+    shown += updates.size();
   }
 
   private void print(List<Losses.Line> lines) {

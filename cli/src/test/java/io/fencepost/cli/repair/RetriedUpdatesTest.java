@@ -71,6 +71,7 @@ final class RetriedUpdatesTest implements RetriedUpdates.Observer {
         0,
         0,
         null,
+        null,
         null);
   }
 

@@ -20,7 +20,7 @@ public record LastMark(ShardMark mark, ShardState state, List<Database> database
   public static Optional<LastMark> of(ShardState state, Marks port) {
     List<Database> databases =
         state.queues().all().stream()
-            .filter(it -> !it.isPaused())
+            .filter(it -> !it.isPausedByOperator())
             .map(ApplyQueue::database)
             .toList();
     return Markers.markOf(state, state.term(), port)

@@ -103,7 +103,7 @@ final class Marker {
   }
 
   void advance() {
-    if (queue.isPaused()) {
+    if (queue.isPausedByOperator()) {
       fallBehind(0); // It may come back from a backup.
       fail(waiting, "The batch was held back.");
     } else if (reign.hasLoggedLoss()) {
@@ -118,7 +118,7 @@ final class Marker {
   private void sendIfDue() {
     if (!underWay
         && !reign.isHalted()
-        && !queue.isPaused()
+        && !queue.isPausedByOperator()
         && (!waiting.isEmpty() || isOnItsBeat())) {
       reign.presentMark().ifPresent(this::send);
     }

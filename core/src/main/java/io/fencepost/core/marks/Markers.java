@@ -124,7 +124,7 @@ public final class Markers implements Databases {
   public void beforePause(String database, Runnable logIt, Runnable reignEnded) {
     ApplyQueue queue = state.queues().named(database);
     Marker marker = queue == null ? null : markers.get(queue.database().getId());
-    if (queue == null || marker == null || queue.isPaused() || !marker.wasEverTaken()) {
+    if (queue == null || marker == null || queue.isPausedByOperator() || !marker.wasEverTaken()) {
       logIt.run();
       return;
     }

@@ -1,5 +1,6 @@
 package io.fencepost.core.port;
 
+import io.fencepost.protocol.ServerEpoch;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
@@ -61,6 +62,12 @@ public interface Databases {
       Consumer<List<Boolean>> answered,
       Consumer<String> failed) {
     failed.accept("It cannot be asked about keys.");
+  }
+
+  /** Likewise, with which server it has been within the last second, if it can prove a fail-over. */
+  default void epoch(
+      Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
+    answered.accept(Optional.empty());
   }
 
   /** Why the database is sure to reject that part, as far as is known now. It is for workers. */

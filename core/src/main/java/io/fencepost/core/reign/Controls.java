@@ -1,5 +1,8 @@
 package io.fencepost.core.reign;
 
+import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.Rewind;
+import io.fencepost.core.rewind.Rewinder;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
 import io.fencepost.core.base.Failures;
@@ -33,6 +36,7 @@ final class Controls {
 
   private final Context context;
   private final Function<ApplyQueue, Courier> couriers;
+  private final Function<ApplyQueue, Rewinder> rewinders;
 
   /** Logged, but not answered until the batches that were under way are back. */
   private final List<Pause> pauses = new ArrayList<>();
@@ -43,14 +47,15 @@ final class Controls {
   /** Those who wait to give an update up until a try of it is back. */
   private final List<Consumer<Optional<Failure>>> givingUp = new ArrayList<>();
 
-  Controls(Context context, Function<ApplyQueue, Courier> couriers) {
+  Controls(Context context, Function<ApplyQueue, Courier> couriers, Function<ApplyQueue, Rewinder> rewinders) {
+    this.rewinders = rewinders;
     this.context = context;
     this.couriers = couriers;
   }
 
   void answerPauses() {
     for (Pause pause : List.copyOf(pauses)) {
-      if (!pause.queue().isPaused() || !couriers.apply(pause.queue()).isOffering()) {
+      if (!pause.queue().isPausedByOperator() || !couriers.apply(pause.queue()).isOffering()) {
         pauses.remove(pause);
         pause.done().accept(Optional.empty());
       }
@@ -89,6 +94,10 @@ final class Controls {
     } else if (!ownsEntityOf(control)) {
       done.accept(refusal(Code.NOT_LEADER, "Another shard owns this entity."));
 
+    } else if (control.hasRewind()) {
+      rewind(queue, control.getRewind(), done);
+    } else if (queue.rewinds().isUnderWay() && isRepair(control)) {
+      done.accept(refusal(Code.BUSY, "The database is being rewound. Try again once that ends."));
     } else if (control.hasGiveUp()) {
       giveUp(queue, control.getGiveUp(), done);
     } else if (control.getPaused()) {
@@ -110,7 +119,7 @@ final class Controls {
         resumption.toBuilder()
             .setImportBookmark(queue.bookmarkAfterPause(context.proposals().timeMillis()))
             .build();
-    boolean wasInterrupted = queue.isPaused() && queue.database().getImporting();
+    boolean wasInterrupted = queue.isPausedByOperator() && queue.database().getImporting();
     return wasInterrupted ? both : resumption;
   }
 
@@ -118,6 +127,31 @@ final class Controls {
     return EarlierOffers.areJudgedBy(control)
         ? control.toBuilder().setQueuedThrough(queue.earlierOffers().queuedThrough()).build()
         : control;
+  }
+
+  /** It would go past updates that are about to be queued again. */
+  private static boolean isRepair(QueueControl control) {
+    return control.getLossesList().stream().anyMatch(Loss::getUnsure)
+        || control.getResumptionsCount() + control.getDecisionsCount() > 0
+        || control.getClearAlarmsCount() > 0;
+  }
+
+  private void rewind(ApplyQueue queue, Rewind wish, Consumer<Optional<Failure>> done) {
+    boolean isDone =
+        wish.getStage() == Rewind.Stage.CANCELLED
+            ? !queue.rewinds().isUnderWay()
+            : queue.rewinds().hasBegun(wish.getId());
+    if (isDone) {
+      done.accept(Optional.empty());
+      return;
+    }
+    Progress record = rewinders.apply(queue).recordFor(wish);
+    context
+        .proposals()
+        .addOther(
+            entry -> entry.addProgress(record),
+            () -> done.accept(Optional.empty()),
+            () -> done.accept(Optional.of(Failures.OUTCOME_UNKNOWN)));
   }
 
   private void resume(QueueControl control, Consumer<Optional<Failure>> done) {

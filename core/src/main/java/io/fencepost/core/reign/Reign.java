@@ -1,7 +1,12 @@
 package io.fencepost.core.reign;
 
+import static java.util.Objects.requireNonNull;
+
 import static java.nio.file.StandardOpenOption.READ;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.fencepost.core.rewind.Rewinder;
 import com.google.common.math.LongMath;
 import io.fencepost.core.base.Beat;
 import io.fencepost.core.base.Failures;
@@ -66,6 +71,7 @@ public final class Reign {
   private final Imports imports;
   private final Expectations expectations;
   private final List<Courier> couriers = new ArrayList<>();
+  private final Map<Integer, Rewinder> rewinders = new LinkedHashMap<>();
   private final Optional<Markers> markers;
   private final FetchBudget fetchBudget;
   private final Pulse pulse;
@@ -108,7 +114,7 @@ public final class Reign {
             LeaderReport.newBuilder()
                 .setReign(state.reign())
                 .setDatabasesVersion(state.queues().version()));
-    controls = new Controls(context, this::courierOf);
+    controls = new Controls(context, this::courierOf, this::rewinderOf);
     grants = new Grants(context, readAhead);
     previews = new Previews(context, grants, readAhead);
     commits = new Commits(context, grants, previews);
@@ -135,6 +141,9 @@ public final class Reign {
               marked,
               proposals,
               fetchBudget));
+      rewinders.put(
+          queue.database().getId(),
+          new Rewinder(queue, state.range(), ports, proposals, expectations));
     }
     pulse = new Pulse(ports.otherShards()::wallMicros, this::hasWork, this::runCouriers);
     keepHouseSoon();
@@ -151,6 +160,10 @@ public final class Reign {
 
   public Expectations expectations() {
     return expectations;
+  }
+
+  public Rewinder rewinderOf(ApplyQueue queue) {
+    return requireNonNull(rewinders.get(queue.database().getId()));
   }
 
   /** Why it must be given no request, if it must not. */
@@ -219,6 +232,11 @@ public final class Reign {
 
   /** Exactly one reply follows, unless the reign ends. */
   public void merge(MergeCall call, Consumer<MergeReply> reply) {
+    Rewinder rewinder = rewinders.get(call.getDatabase());
+    if (call.hasRewind() && rewinder != null) {
+      reply.accept(rewinder.toldOf(call.getRewind()));
+      return;
+    }
     couriers.stream()
         .filter(it -> it.queue().database().getId() == call.getDatabase())
         .findFirst()
@@ -283,7 +301,7 @@ public final class Reign {
             .addAllBusiest(context.locks().busiest());
     for (Courier courier : couriers) {
       report.addQueues(
-          courier.report().setBudgetBytes(context.budgets().bytesFor(courier.queue())));
+          rewinderOf(courier.queue()).addTo(courier.report()).setBudgetBytes(context.budgets().bytesFor(courier.queue())));
     }
     return report.build();
   }
@@ -296,6 +314,8 @@ public final class Reign {
     }
     markers.ifPresent(Markers::tick);
     couriers.forEach(Courier::tick);
+    long nowNanos = context.ports().nanoClock().getAsLong();
+    rewinders.values().forEach(it -> it.tick(nowNanos));
     fetchBudget.review();
     controls.answerPauses();
   }

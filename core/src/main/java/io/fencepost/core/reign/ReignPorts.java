@@ -1,5 +1,9 @@
 package io.fencepost.core.reign;
 
+import io.fencepost.protocol.KeptEntries;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.core.port.KeptUpdates;
+import io.fencepost.protocol.ServerEpoch;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.port.Databases;
@@ -45,7 +49,22 @@ final class ReignPorts {
         ports.splits(),
         ports.diskBudgetBytes(),
         ports.noise(),
-        guard(ports.otherShards()));
+        guard(ports.otherShards()),
+        guard(ports.kept()));
+  }
+
+  private KeptUpdates guard(KeptUpdates kept) {
+    return new KeptUpdates() {
+      @Override
+      public void list(int database, HashRange range, long sinceMillis, Consumer<Listing> listed) {
+        kept.list(database, range, sinceMillis, unlessEnded(listed));
+      }
+
+      @Override
+      public void read(List<Listed> blocks, Consumer<List<KeptEntries>> read) {
+        kept.read(blocks, unlessEnded(read));
+      }
+    };
   }
 
   private OtherShards guard(OtherShards others) {
@@ -132,7 +151,12 @@ final class ReignPorts {
       }
 
       @Override
-      public Optional<String> objectionTo(Database database, ByteString part) {
+  public void epoch(Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
+    databases.epoch(database, unlessEnded(answered), unlessEnded(failed));
+  }
+
+  @Override
+  public Optional<String> objectionTo(Database database, ByteString part) {
         return databases.objectionTo(database, part);
       }
 

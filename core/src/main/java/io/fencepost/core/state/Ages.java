@@ -30,7 +30,7 @@ final class Ages {
     return count == 0 ? OptionalLong.empty() : OptionalLong.of(countFromMillis.firstKey());
   }
 
-  /** Times never go down from one call to the next. */
+  /** Only a rewind adds a time that is not the latest. */
   void add(long timeMillis) {
     Long last = countFromMillis.floorKey(timeMillis);
     long bucket = last != null && timeMillis < last + BUCKET_MILLIS ? last : timeMillis;

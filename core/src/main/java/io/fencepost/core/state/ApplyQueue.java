@@ -2,6 +2,9 @@ package io.fencepost.core.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.fencepost.protocol.StoredQueueEntry;
+import io.fencepost.protocol.Rewind;
+import io.fencepost.protocol.RewindStep;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BacklogEntryId;
@@ -48,6 +51,7 @@ public final class ApplyQueue {
   private final Fates fates;
   private final EarlierOffers earlierOffers;
   private final Trims trims;
+  private final Rewinds rewinds;
   private final Map<String, Long> letBy;
   private Database database;
   private volatile long remappedAtToken;
@@ -89,6 +93,7 @@ public final class ApplyQueue {
     fenceMade = image.getFenceMade();
     catchUpCap = image.getCatchUpCap();
     trims = new Trims(this, image);
+    rewinds = new Rewinds(image);
     if (image.hasShedding()) {
       backlog.keepOnly(image.getShedding().getKept());
       shedTo = image.getShedding().getTo();
@@ -161,12 +166,20 @@ public final class ApplyQueue {
     return trims;
   }
 
+  public Rewinds rewinds() {
+    return rewinds;
+  }
+
   public GivenUp givenUp() {
     return givenUp;
   }
 
   /** What a courier offers for that entry. */
   public Write toWrite(QueueEntry entry) {
+    return rewinds.addedTo(withoutEpoch(entry));
+  }
+
+  private Write withoutEpoch(QueueEntry entry) {
     Write write = resumptions.amend(entry, asQueued(entry));
     if (!write.hasReplaces()) {
       return write;
@@ -284,7 +297,12 @@ public final class ApplyQueue {
     return requireNonNullElse(shedTo, BacklogEntryId.getDefaultInstance());
   }
 
+  /** By an operator, or for a rewind. */
   public boolean isPaused() {
+    return paused || rewinds.isUnderWay();
+  }
+
+  public boolean isPausedByOperator() {
     return paused;
   }
 
@@ -380,13 +398,65 @@ public final class ApplyQueue {
     witnesses.replay(progress);
     progress.getUnsureGiveUpsList().forEach(fates::doubt);
     fenceMade |= progress.getFenceMade();
+    if (progress.hasEpoch() && !isPaused()) {
+      rewinds.noteEpoch(progress.getEpoch());
+    }
     earlierOffers.replay(progress, count() == 0);
     if (count() == 0) {
       letBy.clear();
     }
   }
 
+  /**
+   * After the rest of its record.
+   *
+   * @param tokenCeiling no queued update has a higher token, and those of the next reign will
+   */
+  void replay(RewindStep step, long tokenCeiling) {
+    if (step.hasBegin()) {
+      boolean wentBackBefore = witnesses.alarm().isPresent() && rewinds.epoch().isEmpty();
+      rewinds.begin(step.getBegin(), paused || wentBackBefore);
+    } else if (rewinds.accepts(step)) {
+      step.getRequeuedList().forEach(this::requeue);
+      rewinds.advance(step);
+      if (step.hasEnd() && rewinds.latest().getRequeued() > 0) {
+        // An update that went out of turn is younger than some in the line, which must come last.
+        line.between(0, line.end()).forEach(this::shelve);
+        line.closeUp();
+      }
+      if (step.getEnd() == Rewind.Stage.COMPLETE || step.getEnd() == Rewind.Stage.INCOMPLETE) {
+        goOnAfterRewind(tokenCeiling);
+      }
+      if (step.getEnd() == Rewind.Stage.COMPLETE) {
+        witnesses.dropAlarm();
+      }
+    }
+  }
+
+  private void requeue(StoredQueueEntry stored) {
+    if (!backlog.holds(stored.getEntity(), stored.getToken())) {
+      addToBacklog(
+          QueueEntry.from(QueueEntry.SHELVED, stored.getEntity(), stored.getToken(), stored));
+      unpark(stored.getEntity());
+    }
+  }
+
+  /** Whatever an earlier offer of a queued update has done has gone back with its token. */
+  private void goOnAfterRewind(long tokenCeiling) {
+    earlierOffers.replay(
+        QueueControl.newBuilder().setDataWentBack(true).setQueuedThrough(tokenCeiling).build());
+    for (ParkedChain chain : backlog.parkedChains(Integer.MAX_VALUE)) {
+      if (chain.getReason() == ParkedChain.Reason.DATABASE_BEHIND
+          || chain.getReason() == ParkedChain.Reason.UNDECIDED) {
+        unpark(chain.getEntity());
+      }
+    }
+  }
+
   void replay(QueueControl control) {
+    if (control.getPaused() || control.getFenceWentBack()) {
+      rewinds.forgetEpoch(); // Whatever the server shows next may be an operator's doing.
+    }
     if (control.hasPaused()) {
       paused = control.getPaused();
     }
@@ -515,13 +585,14 @@ public final class ApplyQueue {
             .setLiveFromMs(liveFromMillis)
             .setPaused(paused)
             .setFenceMade(fenceMade)
-            .setTrimmed(trims.count())
             .setHasLinks(fates.hasLinks())
             .setCatchUpCap(catchUpCap);
     if (shedTo != null) {
       image.getSheddingBuilder().setKept(backlog.kept()).setTo(shedTo);
     }
     backlog.byTime().addTo(image);
+    trims.addTo(image);
+    rewinds.addTo(image);
     resumptions.addTo(image);
     witnesses.addTo(image);
     givenUp.addTo(image);
@@ -533,6 +604,10 @@ public final class ApplyQueue {
 
   private void shelve(QueueEntry entry) {
     line.remove(entry.position());
+    addToBacklog(entry);
+  }
+
+  private void addToBacklog(QueueEntry entry) {
     backlog.add(entry);
     ages.add(entry.timeMillis());
     backlogBytes += entry.bytes();

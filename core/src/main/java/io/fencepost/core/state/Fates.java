@@ -102,6 +102,11 @@ public final class Fates {
     return among(runs, runs.isEmpty() ? update : narrowed(update, runs, links.of(entity)));
   }
 
+  /** Whether any of its updates was ever given up or noted as lost. Workers may ask. */
+  public boolean hasRunsOf(String entity) {
+    return !runsOf(entity).isEmpty();
+  }
+
   /** As far as those runs tell. */
   public static Fate among(List<Loss> runs, Span span) {
     for (Loss run : runs) {

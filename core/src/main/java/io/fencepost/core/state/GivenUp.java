@@ -84,7 +84,9 @@ public final class GivenUp {
 
   /** Whether that entry of the queue is to be delivered without its data. It reads no disk. */
   public boolean isTokenOnly(QueueEntry entry) {
-    return !undelivered.isEmpty() && undelivered.getOrDefault(entry.entity(), 0L) == entry.token();
+    // A rewind queues a given-up update with nothing but its token.
+    return entry.keepsValue() && entry.events().isEmpty()
+        || !undelivered.isEmpty() && undelivered.getOrDefault(entry.entity(), 0L) == entry.token();
   }
 
   /** It looks at the list only for the few updates that say what their row should hold. */

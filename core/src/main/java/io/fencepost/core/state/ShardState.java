@@ -230,6 +230,9 @@ public final class ShardState {
       ApplyQueue queue = queues.withId(progress.getDatabase());
       queue.trims().keep(progress, range, wallMillis, kept);
       queue.replay(progress);
+      if (progress.hasRewind()) {
+        queue.replay(progress.getRewind(), tokenCeiling);
+      }
     }
     entry.getControlsList().forEach(this::control);
     if (entry.hasHorizon()) {

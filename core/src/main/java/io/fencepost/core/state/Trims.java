@@ -2,6 +2,8 @@ package io.fencepost.core.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import io.fencepost.protocol.Witness;
 import io.fencepost.core.port.KeptUpdates;
 import io.fencepost.protocol.BacklogEntryId;
 import io.fencepost.protocol.HashRange;
@@ -24,17 +26,31 @@ public final class Trims {
 
   private final ApplyQueue queue;
   private long count;
+  private Witness last;
 
   /** The queue must have its witnesses already. */
   Trims(ApplyQueue queue, QueueImage image) {
     this.queue = queue;
     // What an earlier version has trimmed counts as one update that nobody has kept.
     count = image.hasTrimmed() ? image.getTrimmed() : queue.mayHaveBeenOffered() ? 1 : 0;
+    last =
+        image.hasTrimmed()
+            ? image.getLastTrimmed()
+            : Iterables.getLast(queue.witnesses().oldestFirst(), Witness.getDefaultInstance());
   }
 
   /** The number that the next one will get. */
   public long count() {
     return count;
+  }
+
+  /** The update that was trimmed last. It has no entity if none is known. */
+  public Witness last() {
+    return last;
+  }
+
+  void addTo(QueueImage.Builder image) {
+    image.setTrimmed(count).setLastTrimmed(last);
   }
 
   /** Just before the queue replays that record. */
@@ -50,10 +66,11 @@ public final class Trims {
     keep(
         progress.getConfirmedBacklogList(),
         BacklogEntryId::getBytes,
+        id -> write(id.getEntity(), id.getToken()),
         queue.backlog()::entriesLater,
         block,
         kept);
-    keep(ofLine(progress), QueueEntry::bytes, entries -> () -> entries, block, kept);
+    keep(ofLine(progress), QueueEntry::bytes, entry -> write(entry.entity(), entry.token()), entries -> () -> entries, block, kept);
   }
 
   private List<QueueEntry> ofLine(Progress progress) {
@@ -70,6 +87,7 @@ public final class Trims {
   private <T> void keep(
       List<T> updates,
       ToIntFunction<T> bytesOf,
+      Function<T, Witness> writeOf,
       Function<List<T>, Supplier<List<QueueEntry>>> later,
       KeptBlock.Builder block,
       KeptUpdates kept) {
@@ -79,18 +97,24 @@ public final class Trims {
         bytes += bytesOf.applyAsInt(updates.get(until++));
       }
       if (kept.hasRoom()) {
+        Witness before = last;
         Supplier<List<QueueEntry>> entries = later.apply(updates.subList(from, until));
         kept.keep(
             block.setFirst(count).setCount(until - from).build(),
             bytes,
-            () -> asKept(entries.get()));
+            () -> asKept(before, entries.get()));
       }
       count += until - from;
+      last = writeOf.apply(updates.get(until - 1));
     }
   }
 
-  private static KeptEntries asKept(List<QueueEntry> entries) {
-    KeptEntries.Builder kept = KeptEntries.newBuilder();
+  private static Witness write(String entity, long token) {
+    return Witness.newBuilder().setEntity(entity).setToken(token).build();
+  }
+
+  private static KeptEntries asKept(Witness before, List<QueueEntry> entries) {
+    KeptEntries.Builder kept = KeptEntries.newBuilder().setBefore(before);
     for (QueueEntry entry : entries) {
       kept.addEntries(entry.content().setEntity(entry.entity()).setToken(entry.token()).build());
     }

@@ -103,6 +103,11 @@ public final class Witnesses {
     }
   }
 
+  /** All that the database has lost is queued again. */
+  void dropAlarm() {
+    alarm = null;
+  }
+
   void addTo(QueueImage.Builder image) {
     image.addAllWitnesses(bySlot.values());
     alarm().ifPresent(image::setAlarm);

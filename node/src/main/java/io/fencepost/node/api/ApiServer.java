@@ -102,6 +102,7 @@ public final class ApiServer implements AutoCloseable {
             .addService(errands.count(new ComparisonService(host)))
             .addService(errands.count(new ParkingService(host)))
             .addService(errands.count(new MergeService(host)))
+            .addService(errands.count(new KeptService(host)))
             .addService(errands.count(new BackupService(host)))
             .addService(errands.count(new DatabaseCheckService(host, policy)))
             .intercept(Addressee.check(host::identity))

@@ -1,5 +1,11 @@
 package io.fencepost.node.api;
 
+import io.fencepost.core.compare.Expectations;
+import io.fencepost.node.kept.LostUpdateSearch;
+import io.fencepost.protocol.LostUpdates;
+import io.fencepost.protocol.ShowLossesRequest;
+import io.fencepost.protocol.PreviewRewindRequest;
+import io.fencepost.protocol.RewindPreview;
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.fencepost.core.compare.Unanswerable;
@@ -74,6 +80,33 @@ final class ComparisonService extends ComparisonGrpc.ComparisonImplBase {
   @Override
   public void listLosses(ListLossesRequest request, StreamObserver<LossPage> observer) {
     serve(request.getFromHash(), comparer -> comparer.losses(request), observer);
+  }
+
+  @Override
+  public void previewRewind(PreviewRewindRequest request, StreamObserver<RewindPreview> observer) {
+    serve(request.getFromHash(), comparer -> comparer.previewRewind(request), observer);
+  }
+
+  @Override
+  public void showLosses(ShowLossesRequest request, StreamObserver<LostUpdates> observer) {
+    if (request.getLossesCount() == 0 || request.getLossesCount() > Expectations.LOSSES_PER_PAGE) {
+      throw refusal(Status.INVALID_ARGUMENT, "Name 1 to " + Expectations.LOSSES_PER_PAGE + " losses.");
+    }
+    Database database =
+        host.identity().getCharter().getDatabasesList().stream()
+            .filter(it -> it.getName().equals(request.getDatabase()))
+            .findAny()
+            .orElseThrow(() -> refusal(Status.FAILED_PRECONDITION, "There is no such database."));
+    serve(
+        KeyHash.of(request.getLosses(0).getEntity()),
+        any ->
+            host.router()
+                .orElseThrow()
+                .shards()
+                .keptFiles()
+                .sources()
+                .thenCompose(all -> LostUpdateSearch.page(all, database.getId(), request)),
+        observer);
   }
 
   @Override

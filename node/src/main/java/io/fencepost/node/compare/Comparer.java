@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.fencepost.protocol.PreviewRewindRequest;
+import io.fencepost.protocol.RewindPreview;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.fencepost.core.compare.Expectations.Page;
@@ -85,6 +87,10 @@ public final class Comparer {
 
   public CompletableFuture<LossPage> losses(ListLossesRequest request) {
     return leader.ask(it -> it.losses(request)).thenApplyAsync(page -> page, worker);
+  }
+
+  public CompletableFuture<RewindPreview> previewRewind(PreviewRewindRequest request) {
+    return leader.previewRewind(request).thenApplyAsync(preview -> preview, worker);
   }
 
   /** A part is never forgotten, so one that is missing now was missing when the row was read. */

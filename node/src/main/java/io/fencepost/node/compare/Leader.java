@@ -1,5 +1,7 @@
 package io.fencepost.node.compare;
 
+import io.fencepost.protocol.PreviewRewindRequest;
+import io.fencepost.protocol.RewindPreview;
 import io.fencepost.core.Shard;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.compare.Repair;
@@ -31,6 +33,11 @@ public final class Leader {
             () -> question.apply(shard.expectations().orElseThrow(Unanswerable::notLeader)),
             shardThread)
         .thenCompose(answer -> answer);
+  }
+
+  CompletableFuture<RewindPreview> previewRewind(PreviewRewindRequest request) {
+    return CompletableFuture.supplyAsync(
+        () -> shard.previewRewind(request).orElseThrow(Unanswerable::notLeader), shardThread);
   }
 
   /** It too completes on the shard's thread. If it fails, the control may still be logged. */

@@ -2,6 +2,10 @@ package io.fencepost.node.kept;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fencepost.protocol.ReadBlocksRequest;
+import io.fencepost.protocol.ListBlocksRequest;
+import io.fencepost.protocol.BlockContents;
+import io.fencepost.protocol.BlockPage;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.base.Settings;
 import io.fencepost.node.base.Fatal;
@@ -64,6 +68,7 @@ public final class KeptFiles implements AutoCloseable {
   private final AtomicBoolean isWoken = new AtomicBoolean();
   private final ArrayDeque<Awaited> awaited = new ArrayDeque<>();
   private final Map<Integer, Long> heldUntilMillis = new ConcurrentHashMap<>();
+  private final CompletableFuture<KeptSources> sources = new CompletableFuture<>();
   private volatile List<Integer> listed = List.of();
   private volatile List<KeptReport> reports = List.of();
 
@@ -110,17 +115,32 @@ public final class KeptFiles implements AutoCloseable {
     return written.completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS);
   }
 
-  /** Completes once it can read all that was handed over before. */
-  public CompletableFuture<KeptReader> reader() {
-    CompletableFuture<KeptReader> ready = new CompletableFuture<>();
+  /** It has all that was handed over before. */
+  public CompletableFuture<BlockPage> list(ListBlocksRequest request) {
+    CompletableFuture<Void> written = new CompletableFuture<>();
     run(
         () -> {
           takeWaiting();
-          writer.write(/* waitedMillis= */ 0);
-          ready.complete(reader);
+          writer.writeOf(request.getDatabase());
+          written.complete(null);
         },
         0);
-    return ready.completeOnTimeout(reader, PATIENCE_MILLIS, MILLISECONDS);
+    return written
+        .completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS)
+        .thenCompose(ready -> reader.list(request));
+  }
+
+  public CompletableFuture<BlockContents> read(ReadBlocksRequest request) {
+    return reader.read(request);
+  }
+
+  /** Until then, a search for kept updates waits. */
+  public void findOthersWith(KeptSources.Nodes nodes) {
+    sources.complete(new KeptSources(nodes));
+  }
+
+  public CompletableFuture<KeptSources> sources() {
+    return sources.copy();
   }
 
   /** That database may have to be rewound, so its updates do not age for the next seconds. */

@@ -1,5 +1,7 @@
 package io.fencepost.node.kept;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -28,7 +30,7 @@ import java.util.concurrent.Executors;
  * Finds and reads blocks in this node's files, on threads of its own. A file that has gone or is
  * damaged only seems to hold less. Any thread may call it.
  */
-public final class KeptReader {
+final class KeptReader {
   private static final int THREADS = 2;
   private static final int FILES_IN_PAGE = 8;
   private static final int BLOCKS_IN_PAGE = 2_000;
@@ -53,12 +55,12 @@ public final class KeptReader {
     this.root = root;
   }
 
-  public CompletableFuture<BlockPage> list(ListBlocksRequest request) {
-    return CompletableFuture.supplyAsync(() -> page(request), threads);
+  CompletableFuture<BlockPage> list(ListBlocksRequest request) {
+    return onThread(() -> page(request));
   }
 
-  public CompletableFuture<BlockContents> read(ReadBlocksRequest request) {
-    return CompletableFuture.supplyAsync(() -> contents(request), threads);
+  CompletableFuture<BlockContents> read(ReadBlocksRequest request) {
+    return onThread(() -> contents(request));
   }
 
   /** A cache frees its memory only when it is used. */
@@ -68,6 +70,14 @@ public final class KeptReader {
 
   void close() {
     threads.shutdown();
+  }
+
+  private <T> CompletableFuture<T> onThread(Supplier<T> work) {
+    try {
+      return CompletableFuture.supplyAsync(work, threads);
+    } catch (RejectedExecutionException closed) {
+      return CompletableFuture.failedFuture(closed);
+    }
   }
 
   private BlockPage page(ListBlocksRequest request) {

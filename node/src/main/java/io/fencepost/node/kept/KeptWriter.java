@@ -97,6 +97,13 @@ final class KeptWriter {
     }
   }
 
+  void writeOf(int database) {
+    DatabaseFiles files = databases.get(database);
+    if (files != null) {
+      orLeaveGap(files, () -> files.write(wallClock.getAsLong()));
+    }
+  }
+
   /** Whether all is durable that was added up to that time. */
   boolean hasWrittenThrough(long millis) {
     return databases.values().stream().allMatch(it -> it.unwrittenSinceMillis() > millis);

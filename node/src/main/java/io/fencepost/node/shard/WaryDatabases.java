@@ -1,5 +1,6 @@
 package io.fencepost.node.shard;
 
+import io.fencepost.protocol.ServerEpoch;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Databases;
 import io.fencepost.protocol.Answer;
@@ -65,6 +66,11 @@ record WaryDatabases(Databases real, BooleanSupplier isInTouch, Consumer<Runnabl
       Consumer<List<Boolean>> answered,
       Consumer<String> failed) {
     send(() -> real.mayHaveHad(database, keys, answered, failed));
+  }
+
+  @Override
+  public void epoch(Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
+    real.epoch(database, answered, failed);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.fencepost.node.status;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -148,7 +149,7 @@ public record ClusterStatus(
   /**
    * One database's apply queues, summed over the shards.
    *
-   * @param state up, catching_up, down, paused, or unknown if it looks up but is not complete
+   * @param state up, catching_up, down, paused, rewinding, or unknown if it looks up but is not complete
    * @param complete false too, and the lag too high, while a split's halves count their backlogs
    * @param restoreAlarms one from each shard that has seen it go back in time
    * @param hasLosses whether updates are listed as lost, and no operator has accepted that yet
@@ -159,6 +160,7 @@ public record ClusterStatus(
    * @param keptMs all updates that it has confirmed within this time are kept
    * @param keptBytes what those take on the node that keeps most
    * @param orderedBecause present if it gets all shards' updates in the order of their commits
+   * @param rewind the latest, if there has been one
    */
   public record Database(
       String name,
@@ -182,7 +184,8 @@ public record ClusterStatus(
       long keptMs,
       long keptBytes,
       @Nullable String lastError,
-      @Nullable String orderedBecause) {
+      @Nullable String orderedBecause,
+      @Nullable Rewind rewind) {
 
     /** Whether a witness, or a write that met a gap, says that it lacks what it once confirmed. */
     public boolean wentBack() {
@@ -207,6 +210,19 @@ public record ClusterStatus(
     public String whatWaits() {
       String examples = holds.isEmpty() ? "" : ", such as those of " + String.join(", ", holds);
       return "its entity's later updates and all that may be tied to them" + examples;
+    }
+  }
+
+  /**
+   * @param state surveying, requeuing, complete, incomplete, declined or cancelled
+   * @param unasked whether it follows a proven fail-over, and no command
+   * @param updates how many it has queued again
+   * @param beganMs since 1970, by a leader's wall clock
+   */
+  public record Rewind(String state, boolean unasked, long updates, long beganMs) {
+    @JsonIgnore
+    public boolean isUnderWay() {
+      return state.equals("surveying") || state.equals("requeuing");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.fencepost.node.status;
 
+import io.fencepost.protocol.Rewind;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.protocol.HoldingUpdate;
 import io.fencepost.protocol.ParkedChain;
@@ -19,7 +20,16 @@ record QueueSum(List<QueueReport> queues) {
 
   /** The first that any shard reports is the database's. */
   private static final List<QueueReport.State> WORST_FIRST =
-      List.of(QueueReport.State.PAUSED, QueueReport.State.DOWN, QueueReport.State.CATCHING_UP);
+      List.of(QueueReport.State.PAUSED, QueueReport.State.REWINDING, QueueReport.State.DOWN, QueueReport.State.CATCHING_UP);
+
+  private static final List<Rewind.Stage> LEAST_DONE_FIRST =
+      List.of(
+          Rewind.Stage.SURVEYING,
+          Rewind.Stage.REQUEUING,
+          Rewind.Stage.CANCELLED,
+          Rewind.Stage.DECLINED,
+          Rewind.Stage.INCOMPLETE,
+          Rewind.Stage.COMPLETE);
 
   ClusterStatus.Database status(String name, boolean everyShardAnswered, KeptSum kept) {
     boolean complete = everyShardAnswered && queues.stream().noneMatch(QueueReport::getCounting);
@@ -49,7 +59,27 @@ record QueueSum(List<QueueReport> queues) {
         kept.windowMillis(),
         kept.bytes(),
         anyText(QueueReport::getLastError),
-        anyText(QueueReport::getOrderedBecause));
+        anyText(QueueReport::getOrderedBecause),
+        rewind());
+  }
+
+  /** It is as far as the shard that is furthest behind. */
+  private ClusterStatus.@Nullable Rewind rewind() {
+    List<Rewind> parts =
+        queues.stream().filter(QueueReport::hasRewind).map(QueueReport::getRewind).toList();
+    return parts.stream()
+        .min(Comparator.comparingInt(it -> LEAST_DONE_FIRST.indexOf(it.getStage())))
+        .map(
+            least ->
+                new ClusterStatus.Rewind(
+                    StatusSummary.word(least.getStage()),
+                    least.getUnasked(),
+                    parts.stream()
+                        .filter(it -> it.getId() == least.getId())
+                        .mapToLong(Rewind::getRequeued)
+                        .sum(),
+                    least.getBeganMs()))
+        .orElse(null);
   }
 
   /** The one that has held others longest comes first. */

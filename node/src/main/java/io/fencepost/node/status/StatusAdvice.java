@@ -1,5 +1,7 @@
 package io.fencepost.node.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
@@ -279,6 +281,11 @@ final class StatusAdvice {
       warnings.add(
           "%1$s is paused. Go on with `fencepost database resume %1$s`."
               .formatted(database.name()));
+    } else if (database.state().equals("rewinding")) {
+      warnings.add(
+          "%s is being rewound, and its updates are kept for it meanwhile. %s"
+              .formatted(database.name(), requireNonNullElse(database.lastError(), ""))
+              .strip());
     } else if (database.lastError() != null) {
       warnings.add(
           "%s lately failed to take some updates, which are kept for it: %s"
@@ -323,7 +330,7 @@ final class StatusAdvice {
               .formatted(database.name()));
     } else if (database.wentBack()) {
       alarms.add(
-          "%1$s went back in time: it lacks updates that it once confirmed, as after a restore from a backup. `fencepost database verify %1$s` shows what is missing, and `fencepost database resync %1$s` puts it right. Give that --data-went-back, or --only-fence-lost if it has lost none of its data."
+          "%1$s went back in time: it lacks updates that it once confirmed, as after a restore from a backup. First `fencepost database rewind %1$s` lists those that are still kept, and can send them again. Then `fencepost database verify %1$s` shows what is missing, and `fencepost database resync %1$s` puts it right. Give that --data-went-back, or --only-fence-lost if it has lost none of its data."
               .formatted(database.name()));
     }
   }

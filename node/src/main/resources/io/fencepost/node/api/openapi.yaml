@@ -508,10 +508,10 @@ components:
         waiting_for: { type: string }
     Database:
       type: object
-      required: [name, state, complete, pending, pending_bytes, oldest_ms, parked, parked_chains, holding_updates, restore_alarms, has_losses, drain_rate, arrival_rate, seconds_to_go, progress, budget_bytes, budget_used, catch_up_cap, kept_ms, kept_bytes, last_error, ordered_because]
+      required: [name, state, complete, pending, pending_bytes, oldest_ms, parked, parked_chains, holding_updates, restore_alarms, has_losses, drain_rate, arrival_rate, seconds_to_go, progress, budget_bytes, budget_used, catch_up_cap, kept_ms, kept_bytes, last_error, ordered_because, rewind]
       properties:
         name: { type: string }
-        state: { enum: [up, catching_up, down, paused, unknown] }
+        state: { enum: [up, catching_up, down, paused, rewinding, unknown] }
         complete: { type: boolean }
         pending: { $ref: "#/components/schemas/Count" }
         pending_bytes: { $ref: "#/components/schemas/Count" }
@@ -532,6 +532,15 @@ components:
         kept_bytes: { type: integer, minimum: 0, description: "What those take on the node that keeps most." }
         last_error: { type: [string, "null"] }
         ordered_because: { type: [string, "null"], description: "Why it gets all updates in the order of their commits, if it does." }
+        rewind:
+          description: The latest, if there has been one.
+          type: [object, "null"]
+          required: [state, unasked, updates, began_ms]
+          properties:
+            state: { enum: [surveying, requeuing, complete, incomplete, declined, cancelled] }
+            unasked: { type: boolean, description: "Whether it follows a proven fail-over, and no command." }
+            updates: { type: integer, minimum: 0, description: "How many it has queued again." }
+            began_ms: { type: integer }
     ParkedChain:
       type: object
       required: [entity, token, reason, database_token]

@@ -17,7 +17,7 @@ import {
 import { NONE, clock, count, duration, percent, plural, rate } from "./words.js";
 
 const WORST_FIRST = ["alarm", "warning", "busy", "unknown", "good"];
-const DATABASE_TONES = { up: "good", catching_up: "busy", down: "warning", paused: "warning" };
+const DATABASE_TONES = { up: "good", catching_up: "busy", rewinding: "busy", down: "warning", paused: "warning" };
 
 /** Each reason's tone, name and remedy. NAME stands for the database. */
 const REASONS = {
@@ -105,7 +105,7 @@ export function showDatabases({ databases, shards, complete }) {
     .toSorted((a, b) => rank(a) - rank(b) || a.name.localeCompare(b.name, "en", { numeric: true }))
     .map((it) => {
       const atLeast = complete ? "" : "≥ ";
-      const behind = ["down", "paused", "catching_up"].includes(it.state) && "strong";
+      const behind = ["down", "paused", "rewinding", "catching_up"].includes(it.state) && "strong";
       return row(
         it.name,
         it.name,

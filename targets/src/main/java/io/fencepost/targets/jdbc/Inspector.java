@@ -1,5 +1,10 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.protocol.Write;
+import java.util.concurrent.CompletableFuture;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
+import java.util.Optional;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.Finding;
 import io.fencepost.targets.jdbc.ties.KeyCatalogue;
 import java.sql.Connection;
@@ -43,6 +48,14 @@ public interface Inspector {
 
   /** Tells the table from any other, on any server, until its server restarts. */
   String placeOf(Connection connection, String table) throws SQLException;
+
+  /** Empty, without a call, for a kind of server that cannot prove a fail-over. */
+  default CompletableFuture<Optional<ServerEpoch>> epoch(DatabaseCalls calls) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /** Within the transaction of those writes. See {@code Write.epoch}. */
+  default void requireEpochOf(Connection connection, List<Write> writes) throws SQLException {}
 
   boolean isUnique(Connection connection, String table, String column) throws SQLException;
 

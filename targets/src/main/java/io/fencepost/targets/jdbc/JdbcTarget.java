@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.fencepost.protocol.ServerEpoch;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
@@ -129,6 +130,7 @@ public final class JdbcTarget implements StampedTarget {
   private final StampTable stamps;
   private final MarkSlots marks;
   private final DatabaseCalls calls;
+  private final RecentEpoch recentEpoch = new RecentEpoch();
   private final BacklogPlaces backlogPlaces;
   private final Reading reading;
   private final NullKeys nullKeys;
@@ -385,6 +387,11 @@ public final class JdbcTarget implements StampedTarget {
   @Override
   public CompletableFuture<String> placeOfRows() {
     return calls.submit(strategy::placeOfRows);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ServerEpoch>> epoch() {
+    return recentEpoch.get(() -> dialect.inspector().epoch(calls));
   }
 
   @Override

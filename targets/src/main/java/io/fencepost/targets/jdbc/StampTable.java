@@ -123,6 +123,7 @@ public final class StampTable {
     if (StampedTarget.hasUpdates(writes) && pauseOf(slots) != passedPause) {
       throw new NotStamped();
     }
+    dialect.inspector().requireEpochOf(connection, writes);
     for (TokenTable table : tokenTables) {
       if (table.hadRows(slots) && StampedTarget.hasUpdates(writes)) {
         Sql.queue(

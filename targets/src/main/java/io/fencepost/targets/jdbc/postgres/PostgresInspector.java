@@ -1,5 +1,10 @@
 package io.fencepost.targets.jdbc.postgres;
 
+import io.fencepost.protocol.Write;
+import java.util.concurrent.CompletableFuture;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
+import java.util.Optional;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.Finding;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.Inspector;
@@ -104,6 +109,16 @@ final class PostgresInspector implements Inspector {
         SELECT concat_ws('/', extract(epoch FROM pg_postmaster_start_time()), current_database(),
           ?::regclass::oid)""";
     return Sql.text(connection, sql, table);
+  }
+
+  @Override
+  public CompletableFuture<Optional<ServerEpoch>> epoch(DatabaseCalls calls) {
+    return calls.submit(PostgresEpoch::of);
+  }
+
+  @Override
+  public void requireEpochOf(Connection connection, List<Write> writes) throws SQLException {
+    PostgresEpoch.requireFor(connection, writes);
   }
 
   @Override

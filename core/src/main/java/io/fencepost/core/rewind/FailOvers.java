@@ -1,0 +1,101 @@
+package io.fencepost.core.rewind;
+
+import io.fencepost.core.base.Beat;
+import io.fencepost.core.courier.ProgressLog;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Lack;
+import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.Rewind;
+import io.fencepost.protocol.ServerEpoch;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+
+/**
+ * Says when a database may be rewound unasked. Its server must prove that data and fence went back
+ * together, by a later timeline than the one noted while all was well. A fence that went back alone
+ * would take every update a second time. And the loss must be too short and too recent for anyone
+ * to have meant it, or to have entered its updates again.
+ */
+final class FailOvers {
+  private static final long LOOK_NANOS = 2_000_000_000L;
+  private static final long LONGEST_LOSS_MILLIS = 60_000;
+  private static final long OLDEST_LOSS_MILLIS = 5 * 60_000;
+
+  private final ApplyQueue queue;
+  private final Ports ports;
+  private final ProgressLog log;
+  private final LongConsumer beginRewind;
+  private long nextLookNanos;
+  private boolean isBusy;
+  private boolean hadAlarm;
+
+  FailOvers(ApplyQueue queue, Ports ports, ProgressLog log, LongConsumer beginRewind) {
+    this.queue = queue;
+    this.ports = ports;
+    this.log = log;
+    this.beginRewind = beginRewind;
+  }
+
+  /** It goes only by what all shards have logged, so they all come to the same verdict. */
+  static boolean explains(List<Rewind> parts) {
+    List<Rewind> unasked = parts.stream().filter(Rewind::getUnasked).toList();
+    List<Lack> lacks = unasked.stream().map(Rewind::getLack).toList();
+    if (unasked.stream().anyMatch(Rewind::getDoubted)
+        || !lacks.stream().allMatch(Lack::getComplete)) {
+      return false;
+    }
+    LongSummaryStatistics lost = new LongSummaryStatistics();
+    lacks.stream()
+        .filter(lack -> lack.getOldestMs() > 0)
+        .forEach(lack -> List.of(lack.getOldestMs(), lack.getNewestMs()).forEach(lost::accept));
+    long noticedMillis = unasked.stream().mapToLong(Rewind::getBeganMs).min().orElse(0);
+    return lost.getCount() == 0
+        || lost.getMax() - lost.getMin() <= LONGEST_LOSS_MILLIS
+            && noticedMillis - lost.getMin() <= OLDEST_LOSS_MILLIS;
+  }
+
+  void tick(long nowNanos) {
+    if (isBusy || nowNanos < nextLookNanos || queue.isPaused()) {
+      return;
+    }
+    Database database = queue.database();
+    if (queue.count() > 0 || queue.trims().count() > 0) {
+      Beat beat = Beat.ofDatabase(database.getId(), LOOK_NANOS);
+      nextLookNanos = nowNanos + beat.nanosAfter(ports.otherShards().wallMicros());
+      isBusy = true;
+      if (database.getJdbc().getRewindOnlyOnCommand()) {
+        judge(Optional.empty());
+      } else {
+        ports.databases().epoch(database, this::judge, why -> isBusy = false);
+      }
+    }
+  }
+
+  private void judge(Optional<ServerEpoch> seen) {
+    isBusy = false;
+    Optional<ServerEpoch> noted = queue.rewinds().epoch();
+    boolean hasAlarm = queue.witnesses().alarm().isPresent();
+    // The answer may be a little older than an alarm that has only just been raised.
+    boolean isUnexplained = hasAlarm && hadAlarm;
+    hadAlarm = hasAlarm;
+    if (queue.isPaused()) {
+      return;
+    }
+    if (seen.isPresent() && noted.filter(it -> isPromoted(it, seen.get())).isPresent()) {
+      beginRewind.accept(31 * seen.get().getSystem() + seen.get().getTimeline());
+    } else if (isUnexplained ? noted.isPresent() : !hasAlarm && !seen.equals(noted)) {
+      isBusy = true;
+      Progress.Builder progress = Progress.newBuilder().setDatabase(queue.database().getId());
+      progress.setEpoch(seen.filter(it -> !hasAlarm).orElse(ServerEpoch.getDefaultInstance()));
+      log.add(progress.build(), () -> isBusy = false);
+    }
+  }
+
+  private static boolean isPromoted(ServerEpoch before, ServerEpoch now) {
+    return now.getSystem() == before.getSystem() && now.getTimeline() > before.getTimeline();
+  }
+}

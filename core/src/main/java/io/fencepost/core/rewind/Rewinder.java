@@ -1,0 +1,250 @@
+package io.fencepost.core.rewind;
+
+import io.fencepost.core.compare.Expectations;
+import io.fencepost.core.courier.ProgressLog;
+import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.MergeReply;
+import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.QueueReport;
+import io.fencepost.protocol.RestoreAlarm;
+import io.fencepost.protocol.Rewind;
+import io.fencepost.protocol.Rewind.Stage;
+import io.fencepost.protocol.RewindPreview;
+import io.fencepost.protocol.RewindStep;
+import io.fencepost.protocol.StoredQueueEntry;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one queue through its rewind: a survey if nobody asked for it, the {@link RollCall}, and
+ * the {@link Search} that requeues. Each rewind has reigns of its own, in which nothing is
+ * delivered. A new leader begins its stage again, and finds what is queued already.
+ */
+public final class Rewinder {
+  /** So long it waits for a silent node that may keep what the others lack. */
+  private static final long PATIENCE_NANOS = 20_000_000_000L;
+
+  private static final int ENTITIES_IN_PREVIEW = 1_000;
+  private static final String LACKS_A_SHARD = "Some shard has no leader, or has not come as far.";
+
+  private final ApplyQueue queue;
+  private final HashRange range;
+  private final Ports ports;
+  private final ProgressLog log;
+  private final Expectations expectations;
+  private final FailOvers failOvers;
+
+  /** As the reign found it. */
+  private final Rewind rewind;
+
+  private final Pause pause;
+  private final Set<Long> beginning = new HashSet<>();
+  private final RollCall rollCall;
+  private boolean hasStarted;
+  private boolean awaitsOthers;
+  private Pause previewPause;
+  private long previewId;
+  private @Nullable RewindPreview preview;
+
+  public Rewinder(
+      ApplyQueue queue, HashRange range, Ports ports, ProgressLog log, Expectations expectations) {
+    this.queue = queue;
+    this.range = range;
+    this.ports = ports;
+    this.log = log;
+    this.expectations = expectations;
+    rewind = queue.rewinds().latest();
+    failOvers = new FailOvers(queue, ports, log, this::beginUnasked);
+    pause = new Pause(ports.nanoClock());
+    previewPause = new Pause(ports.nanoClock());
+    rollCall = new RollCall(ports.otherShards(), queue.database().getId(), range, rewind);
+  }
+
+  public void tick(long nowNanos) {
+    previewPause.tick();
+    if (!queue.rewinds().isUnderWay()) {
+      failOvers.tick(nowNanos);
+      return;
+    }
+    if (!hasStarted) {
+      hasStarted = true;
+      awaitsOthers = rewind.getStage() != Stage.SURVEYING;
+      if (!awaitsOthers) {
+        search((found, then) -> then.run(), this::surveyed);
+      }
+    }
+    pause.tick();
+    if (!rollCall.isOver()) {
+      rollCall.tick(nowNanos);
+    } else if (awaitsOthers) {
+      awaitsOthers = false;
+      requeueOrDecline();
+    }
+  }
+
+  /** The record for an operator's wish, which begins a rewind or cancels the one under way. */
+  public Progress recordFor(Rewind wish) {
+    if (wish.getStage() == Stage.CANCELLED) {
+      pause.stop();
+      return record(step().setEnd(Stage.CANCELLED)).build();
+    }
+    return beginningOf(wish.getId(), /* unasked= */ false);
+  }
+
+  /** Another shard's {@link RollCall}. A reply without a rewind means that it should ask again. */
+  public MergeReply toldOf(Rewind other) {
+    Rewind own = queue.rewinds().latest();
+    if (!queue.rewinds().hasBegun(other.getId())) {
+      begin(other.getId(), other.getUnasked());
+    } else if (own.getId() != other.getId() || own.getStage() != Stage.SURVEYING) {
+      Rewind part = own.getId() == other.getId() ? own : Rewind.getDefaultInstance();
+      return MergeReply.newBuilder().setUntil(range.getUntil()).setRewind(part).build();
+    }
+    return MergeReply.getDefaultInstance();
+  }
+
+  /** What a rewind would queue again. Ask with the same id until it is done. */
+  public RewindPreview preview(long id) {
+    if (preview == null || preview.getDone() && previewId != id) {
+      previewId = id;
+      preview = RewindPreview.getDefaultInstance();
+      previewPause = new Pause(ports.nanoClock());
+      new Search(
+              queue,
+              range,
+              ports,
+              expectations,
+              previewPause,
+              (found, then) -> then.run(),
+              outcome -> preview = previewOf(outcome))
+          .throughAll();
+    }
+    return preview.toBuilder().setTrouble(previewPause.trouble()).build();
+  }
+
+  public QueueReport.Builder addTo(QueueReport.Builder report) {
+    Rewind latest = queue.rewinds().latest();
+    if (queue.rewinds().isUnderWay()) {
+      report.setLastError(awaitsOthers && !rollCall.isOver() ? LACKS_A_SHARD : pause.trouble());
+      if (!queue.isPausedByOperator()) {
+        report.setState(QueueReport.State.REWINDING);
+      }
+    }
+    return latest.getStage() == Stage.STAGE_UNSPECIFIED ? report : report.setRewind(latest);
+  }
+
+  private RewindPreview previewOf(Search.Outcome outcome) {
+    return RewindPreview.newBuilder()
+        .setDone(true)
+        .setUntilHash(range.getUntil())
+        .setLack(outcome.lack())
+        .addAllEntities(outcome.entities().stream().limit(ENTITIES_IN_PREVIEW).toList())
+        .addAllSilent(outcome.silent())
+        .build();
+  }
+
+  private void beginUnasked(long id) {
+    // A server that has been rewound to can be met again, as when two primaries take turns.
+    begin(queue.rewinds().hasBegun(id) ? id + queue.rewinds().latest().getBeganMs() : id, true);
+  }
+
+  private void begin(long id, boolean unasked) {
+    if (beginning.add(id)) {
+      log.add(beginningOf(id, unasked), () -> {});
+    }
+  }
+
+  private Progress beginningOf(long id, boolean unasked) {
+    RewindStep.Builder step = RewindStep.newBuilder();
+    step.getBeginBuilder().setId(id).setUnasked(unasked).setBeganMs(ports.otherShards().wallMicros() / 1_000);
+    return record(step).build();
+  }
+
+  private void surveyed(Search.Outcome outcome) {
+    log.add(record(step().setSurveyed(outcome.lack())).build(), () -> awaitsOthers = true);
+  }
+
+  private void requeueOrDecline() {
+    List<Rewind> parts = new ArrayList<>(rollCall.parts());
+    parts.add(queue.rewinds().latest());
+    if (!rewind.getUnasked() || FailOvers.explains(parts)) {
+      search(this::requeue, this::end);
+    } else {
+      log.add(record(step().setEnd(Stage.DECLINED)).build(), () -> {});
+    }
+  }
+
+  private void search(
+      BiConsumer<List<StoredQueueEntry>, Runnable> found, Consumer<Search.Outcome> done) {
+    Consumer<Search.Outcome> unlessSilent =
+        outcome -> {
+          if (outcome.lack().getComplete()
+              || outcome.silent().isEmpty()
+              || ports.nanoClock().getAsLong() > PATIENCE_NANOS) {
+            done.accept(outcome);
+          } else {
+            pause.after("It waits for " + outcome.silent() + ".", () -> search(found, done));
+          }
+        };
+    Search search = new Search(queue, range, ports, expectations, pause, found, unlessSilent);
+    if (rewind.getUnasked()) {
+      search.throughFailOver(rewind.getBeganMs());
+    } else {
+      search.throughAll();
+    }
+  }
+
+  private void requeue(List<StoredQueueEntry> entries, Runnable then) {
+    List<String> full = ports.log().votersShortOfDisk();
+    if (entries.isEmpty()) {
+      then.run();
+    } else if (full.isEmpty()) {
+      log.add(record(step().addAllRequeued(entries)).build(), then);
+    } else {
+      pause.after("The disks of " + full + " are full.", () -> requeue(entries, then));
+    }
+  }
+
+  /** A lost witness is no longer confirmed, and would raise the alarm anew. */
+  private void end(Search.Outcome outcome) {
+    boolean isComplete = outcome.lack().getComplete() && !mayLackOtherThings();
+    RewindStep.Builder step = step().setEnd(isComplete ? Stage.COMPLETE : Stage.INCOMPLETE);
+    Progress.Builder progress = record(step).addAllDismissedSlots(outcome.lostSlots());
+    if (!isComplete && queue.witnesses().alarm().isEmpty()) {
+      outcome.proof().map(this::noticedNow).ifPresent(progress::setAlarm);
+    }
+    log.add(progress.setFenceMade(queue.mayHaveBeenOffered()).build(), () -> {});
+  }
+
+  private RestoreAlarm noticedNow(RestoreAlarm alarm) {
+    return alarm.toBuilder().setNoticedMs(ports.wallClock().getAsLong()).build();
+  }
+
+  /** Adopted rows leave no token, and a token that was taken is no loss of the database's. */
+  private boolean mayLackOtherThings() {
+    return queue
+        .witnesses()
+        .alarm()
+        .filter(
+            alarm ->
+                queue.database().getImporting()
+                    || alarm.getLost().getEntity().isEmpty()
+                    || alarm.getDatabaseToken() >= alarm.getLost().getToken())
+        .isPresent();
+  }
+
+  private RewindStep.Builder step() {
+    return RewindStep.newBuilder().setId(rewind.getId());
+  }
+
+  private Progress.Builder record(RewindStep.Builder step) {
+    return Progress.newBuilder().setDatabase(queue.database().getId()).setRewind(step);
+  }
+}

@@ -1,0 +1,36 @@
+package io.fencepost.node.api;
+
+import io.fencepost.node.kept.KeptFiles;
+import io.fencepost.protocol.BlockContents;
+import io.fencepost.protocol.BlockPage;
+import io.fencepost.protocol.KeptGrpc;
+import io.fencepost.protocol.ListBlocksRequest;
+import io.fencepost.protocol.ReadBlocksRequest;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+
+/** Gives another node the updates that this one keeps. */
+final class KeptService extends KeptGrpc.KeptImplBase {
+  private final Host host;
+
+  KeptService(Host host) {
+    this.host = host;
+  }
+
+  @Override
+  public void listBlocks(ListBlocksRequest request, StreamObserver<BlockPage> observer) {
+    AdminService.reply(observer, files().list(request));
+  }
+
+  @Override
+  public void readBlocks(ReadBlocksRequest request, StreamObserver<BlockContents> observer) {
+    AdminService.reply(observer, files().read(request));
+  }
+
+  private KeptFiles files() {
+    return host.router()
+        .orElseThrow(Status.UNAVAILABLE.withDescription(Host.NOT_A_MEMBER)::asRuntimeException)
+        .shards()
+        .keptFiles();
+  }
+}

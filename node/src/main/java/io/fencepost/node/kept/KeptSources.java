@@ -1,0 +1,141 @@
+package io.fencepost.node.kept;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.fencepost.core.port.KeptUpdates.Listed;
+import io.fencepost.core.port.KeptUpdates.Listing;
+import io.fencepost.core.port.KeptUpdates.Place;
+import io.fencepost.protocol.BlockContents;
+import io.fencepost.protocol.BlockCopy;
+import io.fencepost.protocol.BlockPage;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeptBlock;
+import io.fencepost.protocol.KeptEntries;
+import io.fencepost.protocol.ListBlocksRequest;
+import io.fencepost.protocol.ReadBlocksRequest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * All the nodes' kept updates, seen as one. It asks every member, since one that a shard has left
+ * keeps that shard's until they expire. Its answers never fail. Any thread may call it.
+ */
+public record KeptSources(Nodes nodes) {
+  /** Each call ends within a bounded time, and is answered on a thread that may do some work. */
+  public interface Nodes {
+    /** This one first. */
+    List<String> names();
+
+    CompletableFuture<BlockPage> list(String node, ListBlocksRequest request);
+
+    CompletableFuture<BlockContents> read(String node, ReadBlocksRequest request);
+  }
+
+  /** Nodes' wall clocks may differ by this much without any block being passed over. */
+  private static final long SKEW_MILLIS = 10_000;
+
+  /** As in {@link io.fencepost.core.port.KeptUpdates}. */
+  public CompletableFuture<Listing> list(int database, HashRange range, long sinceMillis) {
+    ListBlocksRequest request =
+        ListBlocksRequest.newBuilder()
+            .setDatabase(database)
+            .setRange(range)
+            .setFromFile(Math.max(0, sinceMillis - SKEW_MILLIS))
+            .build();
+    Map<String, CompletableFuture<List<BlockCopy>>> answers = new LinkedHashMap<>();
+    nodes.names().forEach(node -> answers.put(node, listAll(node, request, new ArrayList<>())));
+    return CompletableFuture.allOf(answers.values().toArray(CompletableFuture[]::new))
+        .handle((all, someFailure) -> merged(answers));
+  }
+
+  /** Likewise. Where one copy cannot be had, it tries the next. */
+  public CompletableFuture<List<KeptEntries>> read(List<Listed> blocks) {
+    List<KeptEntries> found =
+        new ArrayList<>(Collections.nCopies(blocks.size(), KeptEntries.getDefaultInstance()));
+    return read(blocks, found, /* copy= */ 0).thenApply(done -> found);
+  }
+
+  private CompletableFuture<List<BlockCopy>> listAll(
+      String node, ListBlocksRequest request, List<BlockCopy> copies) {
+    return nodes
+        .list(node, request)
+        .thenCompose(
+            page -> {
+              copies.addAll(page.getCopiesList());
+              return page.getNextFile() == 0
+                  ? completedFuture(copies)
+                  : listAll(
+                      node, request.toBuilder().setFromFile(page.getNextFile()).build(), copies);
+            });
+  }
+
+  private static Listing merged(Map<String, CompletableFuture<List<BlockCopy>>> answers) {
+    Map<KeptBlock, Listed> blocks = new LinkedHashMap<>();
+    List<String> silent = new ArrayList<>();
+    answers.forEach(
+        (node, copies) -> {
+          if (copies.isCompletedExceptionally()) {
+            silent.add(node);
+            return;
+          }
+          for (BlockCopy copy : copies.join()) {
+            blocks
+                .computeIfAbsent(copy.getBlock(), block -> new Listed(block, new ArrayList<>(3)))
+                .places()
+                .add(new Place(node, copy.getFile(), copy.getOffset()));
+          }
+        });
+    return new Listing(List.copyOf(blocks.values()), silent);
+  }
+
+  private CompletableFuture<?> read(List<Listed> blocks, List<KeptEntries> found, int copy) {
+    Map<String, List<Integer>> lacking = new LinkedHashMap<>();
+    for (int i = 0; i < blocks.size(); i++) {
+      List<Place> places = blocks.get(i).places();
+      if (found.get(i).getEntriesCount() == 0 && copy < places.size()) {
+        lacking.computeIfAbsent(places.get(copy).node(), node -> new ArrayList<>()).add(i);
+      }
+    }
+    CompletableFuture<?> all = completedFuture(found);
+    for (Map.Entry<String, List<Integer>> of : lacking.entrySet()) {
+      all = all.thenCompose(before -> readFrom(of.getKey(), of.getValue(), blocks, found, copy));
+    }
+    return lacking.isEmpty() ? all : all.thenCompose(done -> read(blocks, found, copy + 1));
+  }
+
+  private CompletableFuture<Void> readFrom(
+      String node, List<Integer> wanted, List<Listed> blocks, List<KeptEntries> found, int copy) {
+    ReadBlocksRequest.Builder request = ReadBlocksRequest.newBuilder();
+    for (int i : wanted) {
+      Place place = blocks.get(i).places().get(copy);
+      request
+          .addCopiesBuilder()
+          .setBlock(blocks.get(i).block())
+          .setFile(place.file())
+          .setOffset(place.offset());
+    }
+    return nodes
+        .read(node, request.build())
+        .exceptionally(silent -> BlockContents.getDefaultInstance())
+        .thenAccept(
+            answer -> {
+              for (int i = 0; i < Math.min(wanted.size(), answer.getContentsCount()); i++) {
+                found.set(wanted.get(i), parsed(answer.getContents(i)));
+              }
+            });
+  }
+
+  private static KeptEntries parsed(ByteString content) {
+    try {
+      return KeptEntries.parseFrom(content);
+    } catch (InvalidProtocolBufferException damaged) {
+      return KeptEntries.getDefaultInstance();
+    }
+  }
+}
