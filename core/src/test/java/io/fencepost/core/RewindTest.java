@@ -145,7 +145,8 @@ class RewindTest {
       wards.move("a", BED + 1);
       wards.passUntil(10_000, () -> !wards.parked().isEmpty());
       GiveUp.Builder giveUp = GiveUp.newBuilder().setEntity("a").setBy("me").setReason("taken");
-      control(QueueControl.newBuilder().setGiveUp(giveUp.setToken(wards.parked().get(0).getToken())));
+      control(
+          QueueControl.newBuilder().setGiveUp(giveUp.setToken(wards.parked().get(0).getToken())));
       wards.places.getOrDefault("a", new ArrayList<>()).remove(BED + 1);
       move("a");
     }
@@ -168,7 +169,8 @@ class RewindTest {
     move("a");
     Loss.Builder loss = Loss.newBuilder().setEntity("a").setCause(Loss.Cause.WENT_BACK);
     control(
-        QueueControl.newBuilder().addLosses(loss.setAfter(before).setThrough(wards.table.tokenOf("a"))));
+        QueueControl.newBuilder()
+            .addLosses(loss.setAfter(before).setThrough(wards.table.tokenOf("a"))));
     move("a", "b");
     restore.run();
 

@@ -2,8 +2,6 @@ package io.fencepost.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
-import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.port.Databases;
@@ -26,6 +24,7 @@ import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.Split;
 import io.fencepost.protocol.Write;
@@ -33,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
@@ -345,7 +345,11 @@ final class SeededShards {
               (split, image) -> foundChild(image, tables),
               () -> 1L << 30);
       Shard replica =
-          new Shard(range, List.copyOf(databases), Settings.DEFAULTS, ports.beside(new Couriers()).keeping(kept.of(replicas.size())));
+          new Shard(
+              range,
+              List.copyOf(databases),
+              Settings.DEFAULTS,
+              ports.beside(new Couriers()).keeping(kept.of(replicas.size())));
       replicas.add(replica);
       disks.add(tables);
       return replica;
@@ -382,7 +386,8 @@ final class SeededShards {
       }
 
       @Override
-      public void epoch(Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
+      public void epoch(
+          Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
         reach.epoch(database, answered, failed);
       }
 

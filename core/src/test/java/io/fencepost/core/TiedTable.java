@@ -1,18 +1,18 @@
 package io.fencepost.core;
 
-import java.util.Optional;
-import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.core.port.Databases;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -114,7 +114,8 @@ final class TiedTable implements Databases {
   }
 
   @Override
-  public void epoch(Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
+  public void epoch(
+      Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
     ServerEpoch now = ServerEpoch.newBuilder().setTimeline(timeline).build();
     if (timeline == 0) {
       answered.accept(Optional.empty());
@@ -124,7 +125,9 @@ final class TiedTable implements Databases {
   }
 
   private boolean isForAnotherServer(Write write) {
-    return write.getCommittedUs() != 0 && write.hasEpoch() && write.getEpoch().getTimeline() != timeline;
+    return write.getCommittedUs() != 0
+        && write.hasEpoch()
+        && write.getEpoch().getTimeline() != timeline;
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.fencepost.targets;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.fencepost.protocol.ServerEpoch;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.MarkChange;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import java.util.HashMap;

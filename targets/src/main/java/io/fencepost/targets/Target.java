@@ -1,12 +1,12 @@
 package io.fencepost.targets;
 
-import io.fencepost.protocol.ServerEpoch;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.MarkChange;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import java.util.Collections;

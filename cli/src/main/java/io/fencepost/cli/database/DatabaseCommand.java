@@ -1,6 +1,5 @@
 package io.fencepost.cli.database;
 
-import io.fencepost.cli.repair.DatabaseRewindCommand;
 import io.fencepost.cli.repair.DatabaseGiveUpCommand;
 import io.fencepost.cli.repair.DatabaseLetByCommand;
 import io.fencepost.cli.repair.DatabaseLostCommand;
@@ -8,6 +7,7 @@ import io.fencepost.cli.repair.DatabaseParkedCommand;
 import io.fencepost.cli.repair.DatabaseReconcileCommand;
 import io.fencepost.cli.repair.DatabaseResyncCommand;
 import io.fencepost.cli.repair.DatabaseRetryCommand;
+import io.fencepost.cli.repair.DatabaseRewindCommand;
 import io.fencepost.cli.repair.DatabaseVerifyCommand;
 import picocli.CommandLine.Command;
 

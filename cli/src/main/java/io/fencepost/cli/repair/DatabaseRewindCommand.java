@@ -55,7 +55,8 @@ public final class DatabaseRewindCommand implements Callable<Integer> {
   private String name;
 
   // It brings the lost updates back. It is off because a fence that went back alone looks the same,
-  // and a trial then booked 516 charges for 276. Give it after a restore or a fail-over of the whole
+  // and a trial then booked 516 charges for 276. Give it after a restore or a fail-over of the
+  // whole
   // database. See journal/rewind.md.
   @Option(
       names = "--data-went-back",
@@ -127,7 +128,13 @@ public final class DatabaseRewindCommand implements Callable<Integer> {
         previews.stream().flatMap(it -> it.getEntitiesList().stream()).toList();
     TextTable table =
         new TextTable(
-            "ENTITY", "DATABASE'S TOKEN>", "TOKENS ABOVE>", "UP TO>", "UPDATES>", "EVENTS>", "NOTE");
+            "ENTITY",
+            "DATABASE'S TOKEN>",
+            "TOKENS ABOVE>",
+            "UP TO>",
+            "UPDATES>",
+            "EVENTS>",
+            "NOTE");
     for (LackingEntity entity : entities) {
       table.add(
           entity.getEntity(),

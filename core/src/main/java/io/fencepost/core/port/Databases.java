@@ -1,11 +1,11 @@
 package io.fencepost.core.port;
 
-import io.fencepost.protocol.ServerEpoch;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.Optional;
@@ -64,7 +64,9 @@ public interface Databases {
     failed.accept("It cannot be asked about keys.");
   }
 
-  /** Likewise, with which server it has been within the last second, if it can prove a fail-over. */
+  /**
+   * Likewise, with which server it has been within the last second, if it can prove a fail-over.
+   */
   default void epoch(
       Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
     answered.accept(Optional.empty());

@@ -46,7 +46,20 @@ public record Ports(
       LongSupplier diskBudgetBytes,
       LongSupplier noise,
       OtherShards otherShards) {
-    this(nanoClock, wallClock, log, storage, databases, workers, patchers, fetchers, splits, diskBudgetBytes, noise, otherShards, KeptUpdates.NONE);
+    this(
+        nanoClock,
+        wallClock,
+        log,
+        storage,
+        databases,
+        workers,
+        patchers,
+        fetchers,
+        splits,
+        diskBudgetBytes,
+        noise,
+        otherShards,
+        KeptUpdates.NONE);
   }
 
   /**
@@ -90,11 +103,25 @@ public record Ports(
         splits,
         diskBudgetBytes,
         noise,
-        otherShards, kept);
+        otherShards,
+        kept);
   }
 
   public Ports keeping(KeptUpdates others) {
-    return new Ports(nanoClock, wallClock, log, storage, databases, workers, patchers, fetchers, splits, diskBudgetBytes, noise, otherShards, others);
+    return new Ports(
+        nanoClock,
+        wallClock,
+        log,
+        storage,
+        databases,
+        workers,
+        patchers,
+        fetchers,
+        splits,
+        diskBudgetBytes,
+        noise,
+        otherShards,
+        others);
   }
 
   public Ports beside(OtherShards others) {
@@ -110,6 +137,7 @@ public record Ports(
         splits,
         diskBudgetBytes,
         noise,
-        others, kept);
+        others,
+        kept);
   }
 }

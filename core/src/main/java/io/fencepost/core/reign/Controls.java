@@ -1,12 +1,10 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.protocol.Progress;
-import io.fencepost.protocol.Rewind;
-import io.fencepost.core.rewind.Rewinder;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.courier.Courier;
+import io.fencepost.core.rewind.Rewinder;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.EarlierOffers;
 import io.fencepost.protocol.Code;
@@ -16,8 +14,10 @@ import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.ParkedChain;
+import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.Resumption;
+import io.fencepost.protocol.Rewind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,7 +47,10 @@ final class Controls {
   /** Those who wait to give an update up until a try of it is back. */
   private final List<Consumer<Optional<Failure>>> givingUp = new ArrayList<>();
 
-  Controls(Context context, Function<ApplyQueue, Courier> couriers, Function<ApplyQueue, Rewinder> rewinders) {
+  Controls(
+      Context context,
+      Function<ApplyQueue, Courier> couriers,
+      Function<ApplyQueue, Rewinder> rewinders) {
     this.rewinders = rewinders;
     this.context = context;
     this.couriers = couriers;

@@ -1,12 +1,8 @@
 package io.fencepost.core.reign;
 
+import static java.nio.file.StandardOpenOption.READ;
 import static java.util.Objects.requireNonNull;
 
-import static java.nio.file.StandardOpenOption.READ;
-
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.fencepost.core.rewind.Rewinder;
 import com.google.common.math.LongMath;
 import io.fencepost.core.base.Beat;
 import io.fencepost.core.base.Failures;
@@ -19,6 +15,7 @@ import io.fencepost.core.marks.Marking;
 import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.request.Call;
+import io.fencepost.core.rewind.Rewinder;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.Restored;
@@ -38,7 +35,9 @@ import io.fencepost.protocol.Request;
 import io.fencepost.protocol.wire.RequestForms;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -301,7 +300,9 @@ public final class Reign {
             .addAllBusiest(context.locks().busiest());
     for (Courier courier : couriers) {
       report.addQueues(
-          rewinderOf(courier.queue()).addTo(courier.report()).setBudgetBytes(context.budgets().bytesFor(courier.queue())));
+          rewinderOf(courier.queue())
+              .addTo(courier.report())
+              .setBudgetBytes(context.budgets().bytesFor(courier.queue())));
     }
     return report.build();
   }

@@ -1,12 +1,9 @@
 package io.fencepost.core.reign;
 
-import io.fencepost.protocol.KeptEntries;
-import io.fencepost.protocol.HashRange;
-import io.fencepost.core.port.KeptUpdates;
-import io.fencepost.protocol.ServerEpoch;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.CommitClock;
 import io.fencepost.core.port.Databases;
+import io.fencepost.core.port.KeptUpdates;
 import io.fencepost.core.port.Log;
 import io.fencepost.core.port.OtherShards;
 import io.fencepost.core.port.Ports;
@@ -14,10 +11,13 @@ import io.fencepost.core.port.Workers;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.KeptEntries;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.Optional;
@@ -151,12 +151,13 @@ final class ReignPorts {
       }
 
       @Override
-  public void epoch(Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
-    databases.epoch(database, unlessEnded(answered), unlessEnded(failed));
-  }
+      public void epoch(
+          Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
+        databases.epoch(database, unlessEnded(answered), unlessEnded(failed));
+      }
 
-  @Override
-  public Optional<String> objectionTo(Database database, ByteString part) {
+      @Override
+      public Optional<String> objectionTo(Database database, ByteString part) {
         return databases.objectionTo(database, part);
       }
 

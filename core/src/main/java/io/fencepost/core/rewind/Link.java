@@ -37,8 +37,7 @@ final class Link {
     long resumed = queue.resumptions().above(entity, held).map(Resumptions::endOf).orElse(0L);
     repairedThrough =
         queue.repairNotes().decisions(entity, held).stream().reduce(resumed, Math::max);
-    hasLostOrGivenUp =
-queue.fates().hasRunsOf(entity);
+    hasLostOrGivenUp = queue.fates().hasRunsOf(entity);
   }
 
   /** Whether the queue has all that the database lacks. */

@@ -163,7 +163,10 @@ public final class Rewinder {
 
   private Progress beginningOf(long id, boolean unasked) {
     RewindStep.Builder step = RewindStep.newBuilder();
-    step.getBeginBuilder().setId(id).setUnasked(unasked).setBeganMs(ports.otherShards().wallMicros() / 1_000);
+    step.getBeginBuilder()
+        .setId(id)
+        .setUnasked(unasked)
+        .setBeganMs(ports.otherShards().wallMicros() / 1_000);
     return record(step).build();
   }
 

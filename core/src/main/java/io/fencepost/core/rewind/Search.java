@@ -3,7 +3,6 @@ package io.fencepost.core.rewind;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
-import java.util.Optional;
 import com.google.common.collect.Lists;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.port.KeptUpdates.Listed;
@@ -22,6 +21,7 @@ import io.fencepost.protocol.Witness;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

@@ -2,9 +2,6 @@ package io.fencepost.core.state;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.fencepost.protocol.StoredQueueEntry;
-import io.fencepost.protocol.Rewind;
-import io.fencepost.protocol.RewindStep;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BacklogEntryId;
@@ -19,7 +16,10 @@ import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
+import io.fencepost.protocol.Rewind;
+import io.fencepost.protocol.RewindStep;
 import io.fencepost.protocol.StepPart;
+import io.fencepost.protocol.StoredQueueEntry;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,12 +2,11 @@ package io.fencepost.core.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Streams;
-import io.fencepost.protocol.BacklogEntryId;
-import java.util.function.Supplier;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Storage.Table;
+import io.fencepost.protocol.BacklogEntryId;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Limits;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.fencepost.core.state;
 
-import io.fencepost.protocol.Write;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueImage;
@@ -8,6 +7,7 @@ import io.fencepost.protocol.Rewind;
 import io.fencepost.protocol.Rewind.Stage;
 import io.fencepost.protocol.RewindStep;
 import io.fencepost.protocol.ServerEpoch;
+import io.fencepost.protocol.Write;
 import java.util.ArrayDeque;
 import java.util.Optional;
 

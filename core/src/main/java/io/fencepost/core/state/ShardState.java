@@ -2,8 +2,8 @@ package io.fencepost.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.fencepost.core.port.KeptUpdates;
 import com.google.protobuf.ByteString;
+import io.fencepost.core.port.KeptUpdates;
 import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BeginReign;

@@ -2,8 +2,7 @@ package io.fencepost.core.state;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
-import io.fencepost.protocol.Witness;
+import com.google.common.collect.Streams;
 import io.fencepost.core.port.KeptUpdates;
 import io.fencepost.protocol.BacklogEntryId;
 import io.fencepost.protocol.HashRange;
@@ -11,6 +10,7 @@ import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptEntries;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueImage;
+import io.fencepost.protocol.Witness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -36,7 +36,8 @@ public final class Trims {
     last =
         image.hasTrimmed()
             ? image.getLastTrimmed()
-            : Iterables.getLast(queue.witnesses().oldestFirst(), Witness.getDefaultInstance());
+            : Streams.findLast(queue.witnesses().oldestFirst().stream())
+                .orElse(Witness.getDefaultInstance());
   }
 
   /** The number that the next one will get. */
@@ -70,7 +71,13 @@ public final class Trims {
         queue.backlog()::entriesLater,
         block,
         kept);
-    keep(ofLine(progress), QueueEntry::bytes, entry -> write(entry.entity(), entry.token()), entries -> () -> entries, block, kept);
+    keep(
+        ofLine(progress),
+        QueueEntry::bytes,
+        entry -> write(entry.entity(), entry.token()),
+        entries -> () -> entries,
+        block,
+        kept);
   }
 
   private List<QueueEntry> ofLine(Progress progress) {

@@ -1,17 +1,13 @@
 package io.fencepost.node.api;
 
-import io.fencepost.core.compare.Expectations;
-import io.fencepost.node.kept.LostUpdateSearch;
-import io.fencepost.protocol.LostUpdates;
-import io.fencepost.protocol.ShowLossesRequest;
-import io.fencepost.protocol.PreviewRewindRequest;
-import io.fencepost.protocol.RewindPreview;
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.compare.Unanswerable;
 import io.fencepost.node.compare.Comparer;
 import io.fencepost.node.compare.Leader;
 import io.fencepost.node.compare.Refused;
+import io.fencepost.node.kept.LostUpdateSearch;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedPage;
 import io.fencepost.protocol.ComparisonGrpc;
@@ -23,8 +19,12 @@ import io.fencepost.protocol.Inspection;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.ListLossesRequest;
 import io.fencepost.protocol.LossPage;
+import io.fencepost.protocol.LostUpdates;
+import io.fencepost.protocol.PreviewRewindRequest;
 import io.fencepost.protocol.ReconcileRequest;
 import io.fencepost.protocol.ReconciledEntities;
+import io.fencepost.protocol.RewindPreview;
+import io.fencepost.protocol.ShowLossesRequest;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -90,7 +90,8 @@ final class ComparisonService extends ComparisonGrpc.ComparisonImplBase {
   @Override
   public void showLosses(ShowLossesRequest request, StreamObserver<LostUpdates> observer) {
     if (request.getLossesCount() == 0 || request.getLossesCount() > Expectations.LOSSES_PER_PAGE) {
-      throw refusal(Status.INVALID_ARGUMENT, "Name 1 to " + Expectations.LOSSES_PER_PAGE + " losses.");
+      throw refusal(
+          Status.INVALID_ARGUMENT, "Name 1 to " + Expectations.LOSSES_PER_PAGE + " losses.");
     }
     Database database =
         host.identity().getCharter().getDatabasesList().stream()

@@ -1,14 +1,14 @@
 package io.fencepost.node.compare;
 
-import io.fencepost.protocol.PreviewRewindRequest;
-import io.fencepost.protocol.RewindPreview;
 import io.fencepost.core.Shard;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.compare.Repair;
 import io.fencepost.core.compare.Unanswerable;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.PreviewRewindRequest;
 import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.RewindPreview;
 import io.fencepost.targets.Target;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

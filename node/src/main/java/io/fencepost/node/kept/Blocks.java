@@ -43,7 +43,8 @@ final class Blocks {
     if (length + MOST_HEAD_BYTES + size > bytes.length) {
       bytes = Arrays.copyOf(bytes, (length + MOST_HEAD_BYTES + size) * 3 / 2);
     }
-    // The entries come first, since the head has their checksum. Its length does not depend on that.
+    // The entries come first, since the head has their checksum. Its length does not depend on
+    // that.
     KeptBlock.Builder head = block.toBuilder().setBytes(size).setChecksum(1);
     int headBytes = head.build().getSerializedSize();
     int offset = length + FRAME_BYTES + headBytes;

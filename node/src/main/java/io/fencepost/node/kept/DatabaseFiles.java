@@ -49,6 +49,7 @@ final class DatabaseFiles {
   private long closedBytes;
   private long number;
   private boolean isOpen;
+  private boolean lacksRoom;
   private @Nullable FileChannel file;
   private long writtenBytes;
   private long begunAtAge;
@@ -144,7 +145,7 @@ final class DatabaseFiles {
       writtenBytes += file.write(content, writtenBytes);
     }
     unwritten.clear();
-    if (KeptFiles.SYNC) file.force(false);
+    file.force(false);
     if (writtenBytes >= FULL_FILE_BYTES) {
       end(wallMillis);
     }
@@ -185,12 +186,13 @@ final class DatabaseFiles {
   }
 
   /** There must be a file that has ended. */
-  void dropOldest(long nowMillis) throws IOException {
+  void dropOldest(long nowMillis, boolean lacksRoom) throws IOException {
+    this.lacksRoom = lacksRoom;
     Closed oldest = closed.removeFirst();
     closedBytes -= oldest.bytes();
     wholeSinceMillis = Math.max(wholeSinceMillis, oldest.endedMillis());
     gapsMillis.values().removeIf(millis -> millis <= wholeSinceMillis);
-    if (oldest.bytes() >= FULL_FILE_BYTES && KeptFiles.REUSE) {
+    if (oldest.bytes() >= FULL_FILE_BYTES) {
       spares.add(pathOf(folder, oldest.number()), nowMillis);
     } else {
       Files.deleteIfExists(pathOf(folder, oldest.number()));
@@ -202,6 +204,7 @@ final class DatabaseFiles {
         KeptReport.newBuilder()
             .setDatabase(database)
             .setBytes(bytes())
+            .setLacksRoom(lacksRoom)
             .setWindowMs(Math.max(0, wallMillis - wholeSinceMillis));
     gapsMillis.forEach((shard, at) -> report.putShorterMs(shard, Math.max(0, wallMillis - at)));
     return report.build();

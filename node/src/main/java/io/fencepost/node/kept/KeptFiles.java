@@ -2,18 +2,18 @@ package io.fencepost.node.kept;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.fencepost.protocol.ReadBlocksRequest;
-import io.fencepost.protocol.ListBlocksRequest;
-import io.fencepost.protocol.BlockContents;
-import io.fencepost.protocol.BlockPage;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.base.Settings;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.health.Room;
+import io.fencepost.protocol.BlockContents;
+import io.fencepost.protocol.BlockPage;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptEntries;
 import io.fencepost.protocol.KeptReport;
+import io.fencepost.protocol.ListBlocksRequest;
+import io.fencepost.protocol.ReadBlocksRequest;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -34,16 +34,15 @@ import java.util.function.Supplier;
  * {@link #close} waits for the disk.
  */
 public final class KeptFiles implements AutoCloseable {
-  static final boolean SYNC = !"no".equals(System.getenv("KEPT_SYNC"));
-  static final boolean REUSE = !"no".equals(System.getenv("KEPT_REUSE"));
-  static final int STEP = Integer.parseInt(System.getenv().getOrDefault("KEPT_STEP", "256")) << 10;
-
   /** What replay hands over in this time costs one waking of the thread. */
   private static final long GATHER_MILLIS = 10;
 
   private static final long REVIEW_MILLIS = 500;
   private static final long UNWRITTEN_MILLIS = 1_000;
-  private static final long UNWRITTEN_FOR_SNAPSHOT_MILLIS = 250;
+
+  /** A snapshot has this much written at once. More would be a burst, and it waits for that. */
+  private static final long HURRIED_BYTES = 256 << 10;
+
   private static final long PATIENCE_MILLIS = 5_000;
   private static final long HOLD_MILLIS = 3_000;
   private static final long MOST_WAITING_BYTES =
@@ -200,7 +199,8 @@ public final class KeptFiles implements AutoCloseable {
   }
 
   private void write() {
-    writer.write(awaited.isEmpty() ? UNWRITTEN_MILLIS : UNWRITTEN_FOR_SNAPSHOT_MILLIS);
+    boolean hurries = !awaited.isEmpty() && writer.unwrittenBytes() < HURRIED_BYTES;
+    writer.write(hurries ? 0 : UNWRITTEN_MILLIS);
     while (!awaited.isEmpty() && writer.hasWrittenThrough(awaited.getFirst().millis())) {
       awaited.removeFirst().written().complete(null);
     }
@@ -219,11 +219,12 @@ public final class KeptFiles implements AutoCloseable {
   /** It shrinks as the disk fills, so records and backlogs always come first. */
   private long budget() {
     Room now = room.get();
-    long most = now.freeBytes() + writer.bytes() - RESERVES_LEFT_FREE * now.reserveBytes();
+    long usable = now.freeBytes() + writer.bytes();
+    long most = usable - RESERVES_LEFT_FREE * now.reserveBytes();
     long wanted =
         settings.retainBudgetBytes() > 0
             ? settings.retainBudgetBytes()
-            : (long) (most * SHARE_OF_ROOM);
+            : (long) ((usable - now.reserveBytes()) * SHARE_OF_ROOM);
     return Math.max(0, Math.min(wanted, most));
   }
 

@@ -34,6 +34,7 @@ public record KeptPort(KeptFiles files, Executor shardThread) implements KeptUpd
 
   /** As a task of its own, so that what it throws stops the shard. */
   private <T> void bringBack(CompletableFuture<T> answer, Consumer<T> done) {
-    var unused = answer.whenComplete((any, bug) -> shardThread.execute(() -> done.accept(answer.join())));
+    var unused =
+        answer.whenComplete((any, bug) -> shardThread.execute(() -> done.accept(answer.join())));
   }
 }

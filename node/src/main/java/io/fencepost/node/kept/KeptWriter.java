@@ -28,7 +28,7 @@ final class KeptWriter {
   private static final Logger LOG = LoggerFactory.getLogger(KeptWriter.class);
 
   /** Each step is synced, so that a sync of the intent log never finds much ahead of it. */
-  private static final int STEP_BYTES = KeptFiles.STEP;
+  private static final int STEP_BYTES = 1 << 20;
 
   /** A file spans at most this share of the time for which it is kept. */
   private static final int FILES_IN_WINDOW = 10;
@@ -109,6 +109,10 @@ final class KeptWriter {
     return databases.values().stream().allMatch(it -> it.unwrittenSinceMillis() > millis);
   }
 
+  long unwrittenBytes() {
+    return databases.values().stream().mapToLong(DatabaseFiles::unwrittenBytes).sum();
+  }
+
   long bytes() {
     return databases.values().stream().mapToLong(DatabaseFiles::bytes).sum();
   }
@@ -129,7 +133,7 @@ final class KeptWriter {
               files,
               () -> files.age(millis, retainMillis / FILES_IN_WINDOW, wallClock.getAsLong()));
           while (files.oldestAgeMillis() >= retainMillis) {
-            orWarn(() -> files.dropOldest(nowMillis));
+            orWarn(() -> files.dropOldest(nowMillis, /* lacksRoom= */ false));
           }
         });
     while (bytes() > budgetBytes) {
@@ -137,7 +141,7 @@ final class KeptWriter {
       if (files.oldestAgeMillis() < 0) {
         orLeaveGap(files, () -> files.end(wallClock.getAsLong()));
       } else {
-        orWarn(() -> files.dropOldest(nowMillis));
+        orWarn(() -> files.dropOldest(nowMillis, /* lacksRoom= */ true));
       }
     }
   }

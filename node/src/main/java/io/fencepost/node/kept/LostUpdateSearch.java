@@ -83,8 +83,13 @@ public final class LostUpdateSearch {
 
   private void pickFrom(KeptEntries content) {
     for (StoredQueueEntry update : content.getEntriesList()) {
-      if (losses.get(update.getEntity()).stream()
-          .anyMatch(it -> it.getAfter() < update.getToken() && update.getToken() <= it.getThrough())) {
+      // A rewind has delivered that in place of a given-up update, which an older block may have.
+      boolean isBareToken = update.getKeepsValue() && update.getEventsCount() == 0;
+      if (!isBareToken
+          && losses.get(update.getEntity()).stream()
+              .anyMatch(
+                  it ->
+                      it.getAfter() < update.getToken() && update.getToken() <= it.getThrough())) {
         page.addUpdates(update.toBuilder().clearReplaces());
         foundBytes += update.getSerializedSize();
       }

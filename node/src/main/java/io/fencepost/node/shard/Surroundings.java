@@ -1,6 +1,5 @@
 package io.fencepost.node.shard;
 
-import io.fencepost.node.kept.KeptFiles;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -13,6 +12,7 @@ import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
 import io.fencepost.node.health.Watchdog;
 import io.fencepost.node.health.WatchedPool;
+import io.fencepost.node.kept.KeptFiles;
 import io.fencepost.node.shard.databases.Connections;
 import io.fencepost.node.shard.databases.DatabaseProbes;
 import io.fencepost.node.shard.marks.MarkSurvey;

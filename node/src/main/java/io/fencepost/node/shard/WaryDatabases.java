@@ -1,12 +1,12 @@
 package io.fencepost.node.shard;
 
-import io.fencepost.protocol.ServerEpoch;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Databases;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.Optional;
@@ -69,7 +69,8 @@ record WaryDatabases(Databases real, BooleanSupplier isInTouch, Consumer<Runnabl
   }
 
   @Override
-  public void epoch(Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
+  public void epoch(
+      Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
     real.epoch(database, answered, failed);
   }
 

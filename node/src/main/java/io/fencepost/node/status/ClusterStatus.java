@@ -149,7 +149,8 @@ public record ClusterStatus(
   /**
    * One database's apply queues, summed over the shards.
    *
-   * @param state up, catching_up, down, paused, rewinding, or unknown if it looks up but is not complete
+   * @param state up, catching_up, down, paused, rewinding, or unknown if it looks up but is not
+   *     complete
    * @param complete false too, and the lag too high, while a split's halves count their backlogs
    * @param restoreAlarms one from each shard that has seen it go back in time
    * @param hasLosses whether updates are listed as lost, and no operator has accepted that yet

@@ -1,5 +1,6 @@
 package io.fencepost.node.status;
 
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.KeptReport;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.ReplicaReport;
@@ -14,6 +15,32 @@ import java.util.Map;
  * @param bytes on the node that keeps most
  */
 record KeptSum(long windowMillis, long bytes) {
+  private static final long FAIL_OVER_MILLIS = 60_000;
+
+  /** Empty unless a lack of room leaves less than a fail-over may lose. */
+  static List<String> warnings(List<Database> databases, List<NodeReport> nodes) {
+    List<String> names =
+        databases.stream()
+            .filter(it -> lacksRoom(it.getId(), nodes))
+            .filter(it -> of(it.getId(), nodes).windowMillis() < FAIL_OVER_MILLIS)
+            .map(Database::getName)
+            .toList();
+    return names.isEmpty()
+        ? List.of()
+        : List.of(
+            "The nodes have room for less than a minute of confirmed updates, so a fail-over of %s could lose some for good. Add space, or raise retain_budget_bytes."
+                .formatted(String.join(", ", names)));
+  }
+
+  private static boolean lacksRoom(int database, List<NodeReport> nodes) {
+    return !nodes.isEmpty()
+        && nodes.stream()
+            .allMatch(
+                node ->
+                    node.getKeptList().stream()
+                        .anyMatch(it -> it.getDatabase() == database && it.getLacksRoom()));
+  }
+
   static KeptSum of(int database, List<NodeReport> nodes) {
     Map<Integer, Long> bestByShard = new HashMap<>();
     long bytes = 0;

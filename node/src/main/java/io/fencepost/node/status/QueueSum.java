@@ -1,10 +1,10 @@
 package io.fencepost.node.status;
 
-import io.fencepost.protocol.Rewind;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.protocol.HoldingUpdate;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.QueueReport;
+import io.fencepost.protocol.Rewind;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +20,11 @@ record QueueSum(List<QueueReport> queues) {
 
   /** The first that any shard reports is the database's. */
   private static final List<QueueReport.State> WORST_FIRST =
-      List.of(QueueReport.State.PAUSED, QueueReport.State.REWINDING, QueueReport.State.DOWN, QueueReport.State.CATCHING_UP);
+      List.of(
+          QueueReport.State.PAUSED,
+          QueueReport.State.REWINDING,
+          QueueReport.State.DOWN,
+          QueueReport.State.CATCHING_UP);
 
   private static final List<Rewind.Stage> LEAST_DONE_FIRST =
       List.of(

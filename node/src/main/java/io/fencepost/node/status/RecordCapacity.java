@@ -1,7 +1,7 @@
 package io.fencepost.node.status;
 
-import io.fencepost.protocol.KeptReport;
 import io.fencepost.node.storage.records.RecordFiles;
+import io.fencepost.protocol.KeptReport;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.ReplicaReport;
 

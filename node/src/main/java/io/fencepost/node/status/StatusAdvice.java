@@ -1,8 +1,7 @@
 package io.fencepost.node.status;
 
-import static java.util.Objects.requireNonNullElse;
-
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import io.fencepost.core.state.Formats;

@@ -38,7 +38,10 @@ final class StatusSummary {
     List<ClusterStatus.Shard> shards = shardReports.shards();
     List<ClusterStatus.Database> databases =
         charter.getDatabasesList().stream()
-            .map(it -> new QueueSum(summary.queuesOf(it.getName())).status(it.getName(), complete, KeptSum.of(it.getId(), answers)))
+            .map(
+                it ->
+                    new QueueSum(summary.queuesOf(it.getName()))
+                        .status(it.getName(), complete, KeptSum.of(it.getId(), answers)))
             .toList();
     ClusterStatus.Placement group = PlacementSummary.of(placement, answers);
     StatusAdvice findings = new StatusAdvice(nodes, shards, group, databases);
@@ -47,6 +50,7 @@ final class StatusSummary {
     findings.warnings().addAll(new VoterAdvice(charter, nodes, shards, group).warnings());
     answers.forEach(findings::checkHealth);
     findings.warnings().addAll(FitnessAdvice.warnings(answers));
+    findings.warnings().addAll(KeptSum.warnings(charter.getDatabasesList(), answers));
     answers.forEach(findings::checkSeals);
     answers.forEach(node -> CertificateAdvice.check(node, findings));
     answers.stream()

@@ -2,9 +2,6 @@ package io.fencepost.node.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.rocksdb.Snapshot;
-import java.util.Collections;
-import java.util.function.Supplier;
 import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.core.port.Storage.Visitor;
@@ -14,7 +11,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
@@ -25,6 +24,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
@@ -124,7 +124,8 @@ final class Rocks implements AutoCloseable {
       try (ReadOptions options = new ReadOptions().setSnapshot(now).setFillCache(false)) {
         return db.multiGetAsList(options, Collections.nCopies(keys.size(), family(table)), keys);
       } catch (RocksDBException damaged) {
-        // These rows are deleted by now. Damage to any other is for its reader, or a scrub, to find.
+        // These rows are deleted by now. Damage to any other is for its reader, or a scrub, to
+        // find.
         return List.of();
       } finally {
         db.releaseSnapshot(now);

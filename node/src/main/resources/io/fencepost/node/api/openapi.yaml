@@ -532,15 +532,16 @@ components:
         kept_bytes: { type: integer, minimum: 0, description: "What those take on the node that keeps most." }
         last_error: { type: [string, "null"] }
         ordered_because: { type: [string, "null"], description: "Why it gets all updates in the order of their commits, if it does." }
-        rewind:
-          description: The latest, if there has been one.
-          type: [object, "null"]
-          required: [state, unasked, updates, began_ms]
-          properties:
-            state: { enum: [surveying, requeuing, complete, incomplete, declined, cancelled] }
-            unasked: { type: boolean, description: "Whether it follows a proven fail-over, and no command." }
-            updates: { type: integer, minimum: 0, description: "How many it has queued again." }
-            began_ms: { type: integer }
+        rewind: { oneOf: [$ref: "#/components/schemas/Rewind", type: "null"] }
+    Rewind:
+      description: A database's latest.
+      type: object
+      required: [state, unasked, updates, began_ms]
+      properties:
+        state: { enum: [surveying, requeuing, complete, incomplete, declined, cancelled] }
+        unasked: { type: boolean, description: "Whether it follows a proven fail-over, and no command." }
+        updates: { type: integer, minimum: 0, description: "How many it has queued again." }
+        began_ms: { type: integer }
     ParkedChain:
       type: object
       required: [entity, token, reason, database_token]

@@ -1,15 +1,15 @@
 package io.fencepost.targets.jdbc;
 
-import io.fencepost.protocol.Write;
-import java.util.concurrent.CompletableFuture;
-import io.fencepost.targets.jdbc.session.DatabaseCalls;
-import java.util.Optional;
-import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.ServerEpoch;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import io.fencepost.targets.jdbc.ties.KeyCatalogue;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** What {@link Checkup} asks a server. Names are quoted, and the caller rolls back afterwards. */
 public interface Inspector {

@@ -2,7 +2,6 @@ package io.fencepost.targets.jdbc;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.fencepost.protocol.ServerEpoch;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
@@ -13,6 +12,7 @@ import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.MarkChange;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.DatabaseSpec;

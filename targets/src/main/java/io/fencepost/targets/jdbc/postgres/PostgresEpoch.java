@@ -1,14 +1,14 @@
 package io.fencepost.targets.jdbc.postgres;
 
-import io.fencepost.targets.NotStamped;
-import java.util.OptionalInt;
-import io.fencepost.protocol.Write;
 import io.fencepost.protocol.ServerEpoch;
+import io.fencepost.protocol.Write;
+import io.fencepost.targets.NotStamped;
 import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * Which server this is. The timeline rises when a standby is promoted or a backup is recovered,
@@ -39,7 +39,9 @@ final class PostgresEpoch {
         ServerEpoch.newBuilder().setSystem(system).setTimeline(timelineOf(connection)).build());
   }
 
-  /** Keeps updates that go in order from a server whose fail-over their shards have yet to notice. */
+  /**
+   * Keeps updates that go in order from a server whose fail-over their shards have yet to notice.
+   */
   static void requireFor(Connection connection, List<Write> writes) throws SQLException {
     OptionalInt earliest =
         writes.stream()

@@ -1,13 +1,11 @@
 package io.fencepost.targets.jdbc.postgres;
 
-import io.fencepost.protocol.Write;
-import java.util.concurrent.CompletableFuture;
-import io.fencepost.targets.jdbc.session.DatabaseCalls;
-import java.util.Optional;
-import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.ServerEpoch;
+import io.fencepost.protocol.Write;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.Inspector;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.ties.KeyCatalogue;
 import java.sql.Connection;
@@ -16,6 +14,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.postgresql.core.BaseConnection;
 

@@ -1,0 +1,45 @@
+# Keeping confirmed updates
+
+## The problem
+
+In a trial of a hospital's day, one fail-over to an asynchronous standby lost 142 of 460 acknowledged drug orders, all of which had been billed. Fencepost noticed, but it had trimmed each update when the database confirmed it.
+It could neither send them again nor say which drugs they were. The case LA1 shows the same with ten charges. [The rewind](rewind.md) is the cure, and this entry is about where it gets its updates.
+
+## Where to keep them
+
+The peak makes some 36 MB of updates a second on each of three nodes, which is 22 GB in ten minutes. Only the chosen option was built, so the others' figures are arithmetic or earlier measurements.
+
+| option | why not |
+| --- | --- |
+| The node's log | It ends at 2 GiB, which is half a minute. It also ages by commit, so a backlog would expire before its delivery |
+| The backlog's store | One database's outage already raised p99 from 15 to 29 ms, and this would always write five times as many entries |
+| A history database | Recovery would rest on another database, which can lag or go back too |
+| Only on the leader, which has the entries in hand | A site's failure takes a node and a primary together. The case RW1 does just that |
+| Files, written when an update is queued | No read of the backlog is needed. But an outage's updates are on disk twice, and a parked update has expired by the time that it is delivered |
+| **Files, written when an update is trimmed** | Chosen |
+
+## How
+
+- **Replay only hands over.** It has the line's entries in hand. The backlog's are trimmed unread, so replay takes a snapshot of RocksDB, which the writer reads. If a thirty-second of the heap is waiting for the writer, replay leaves a gap.
+- **The files are the node's, with a folder for each database.** The first design had files for each shard, with blocks of all databases. A database in trouble would then have needed its blocks copied forward, and splits and moves would have had to care. Now a file expires whole by its own database's clock, and a block names the range of keys that its shard had.
+- **Each queue numbers what it trims.** A block is the same on every replica, so a leader lists all nodes' blocks, and reads each once. The numbers also prove that none is missing.
+- **There is no index.** A reader scans a file when it is first asked, and remembers its blocks for a minute.
+- **The clock of expiry is in memory.** A node that starts gives all files their whole time again, so an outage of the nodes uses none up.
+- **A snapshot waits until the files have what it covers**, for five seconds at most. After a crash, replay writes the rest again.
+
+To erase an entity, a file is read with `Blocks.in`, and written anew without that entity's values. The block keeps its numbers and its count, so an erased update must stay as its token alone, like a given-up one.
+
+## What it costs
+
+The aim was a twentieth of the peak's processor time, and a tenth of its p99. These are runs of `peak-short.json` for 60 s, with a heap of 4 GB, on a virtual machine of 32 cores. Keeping was switched off and on every three seconds (commit b3f65919).
+Three nodes and 28 stand-in databases shared one disk, so that took three nodes' writes.
+
+| way of writing | cores of the nodes, off and on | of the writers | p50 in ms | p99 in ms |
+| --- | --- | --- | --- | --- |
+| Synced every 256 KiB, in new files | 13.5, 13.9 | 0.90 | 5.4, 7.7 | 195, 123 |
+| Synced every 256 KiB, over expired files | 12.9, 13.4 | 0.59 | 3.7, 4.5 | 95, 133 |
+| Synced every 2 MiB or 250 ms, in new files | 12.5, 13.3 | 0.55 | 6.0, 5.4 | 76, 94 |
+| Never synced | 12.8, 13.7 | 0.55 | 3.7, 3.6 | 220, 23 |
+
+I had copied the record store's steps of 256 KiB. But those go to one file at a time, and here each of 28 files needs a sync of its own. They cost the median 0.8 to 2.3 ms, and the larger steps nothing.
+Without syncs the kernel wrote back in bursts, which fell into the turns without keeping. The p99 of these runs says little, since the disk was at its limit either way.

@@ -1,0 +1,40 @@
+# Rewinding a database
+
+## The problem
+
+A database that loses confirmed updates could only be given their resulting state. Events and a department's own statements were lost for good. With [kept updates](kept-updates.md), the question is how to deliver them again exactly once.
+The case LA5 had shown that the courier and the fence can: a restored queue of 240 updates healed a fail-over, with all 276 charges booked once and in order. With only the fence put back, the same offers booked 516.
+
+## Through the backlog
+
+Streaming the files straight to the database would be less code. But it would be a second way of delivering, without parking, pacing or order, and [that went badly before](repairs-through-the-courier.md). So the leader logs the lacking updates back into the backlog.
+
+- **The point to go back to is each entity's token in the fence.** That is right for any pattern of loss, and needs no new table.
+- **An update is taken only if it directly precedes the entity's oldest queued one** (`Link`). So the queue still holds the end of each chain with nothing missing, wherever the search is cut short. A new leader begins again, and finds what is queued.
+- **The queue rests meanwhile, in reigns of its own.** The first design let other entities' updates go on. But a courier keeps cursors and chains in memory, which all assume that nothing appears in front of them. A reign at each end costs the open locks, and needs no line in the courier.
+- **The shards tell each other** (`RollCall`), and none requeues before all have begun. A command that paused all shards first would have left them paused when it died, and an unasked rewind has no command.
+
+## When the alarm may end
+
+A rewind that finds nothing more has not shown that nothing more is lost. My first idea was to trust a block that the database has whole, if it is older than all that it lacks. But a quiet database may have lost its only kept block.
+Witnesses do not help, since lost ones are dismissed. So each block names the update that was trimmed before it. A rewind is complete if the blocks' numbers run unbroken to the present, the database has the update before the first, and every witness and parked chain is healed.
+
+## Unasked
+
+PostgreSQL's timeline proves that data and fence went back together, and an account without rights can read it. A shard notes it while all is well, and forgets it at a pause or an alarm.
+
+- **Every rise of the timeline begins a rewind**, also where no witness is lost. A shard that has lost nothing cannot know that no other has. After a switch-over without loss, that costs a short rest.
+- **All shards come to one verdict.** Each logs what it has lost, and all judge by all those figures. Otherwise a quiet shard would take a deliberate recovery by an hour for the loss of one update, and undo it.
+- **An ordered write names the timeline**, and its transaction fails on a later one. Otherwise a bed could be given away in the two seconds before the shards notice. Reading the last batch's witnesses in each transaction would cover MariaDB too. But that database would then stand still until an operator came.
+- **It reads only the last seconds.** It stops once all known losses are healed, and the database has all of ten seconds before them. The command always reads all that is kept.
+
+For MariaDB I found no proof. Its `server_id` changes in a fail-over, but equally when a dump is loaded into a new server, and a dump need not be of one moment. The position in its binary log would tell, but only where the log is on and follows the primary's. That was not tried.
+
+## What the tests found
+
+- **A given-up update was run after all.** I had asked `Fates` about a span of tokens, taking it for "any update within". It means "the one update within", which its links narrow to the last. Both tests of that failed at their first run.
+- **Two of 250 seeds ended with conflicts in an ordered database.** An update that had gone out of turn was requeued into the backlog, while an older one still waited in the line. A courier takes the whole backlog for older than the line. So the end of a rewind shelves the line.
+
+In the case RW1, a fail-over under load loses 365 charges while a node dies. All were back, once and in order, 3.0 s after the promotion (one run, on four cores).
+
+The events of a queued deletion used to run on the row as a restored database had it. After a rewind they find the row that the lost updates left, as the case RW2 shows. After a resync without one, they still do not.
