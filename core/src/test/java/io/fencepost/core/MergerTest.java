@@ -5,6 +5,7 @@ import static io.fencepost.core.TiedTable.NOWHERE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.port.Storage.Table;
+import io.fencepost.protocol.QueueControl;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +92,30 @@ final class MergerTest {
     wards.table.locked.clear();
     wards.awaitAllDelivered(20_000);
     assertThat(wards.table.conflicts).isZero();
+  }
+
+  @Test
+  void norDoesTheSlowBacklogOfAnotherShard() {
+    Wards wards = calm(1, 4);
+    wards.run("before", 100);
+    wards.awaitAllDelivered(10_000);
+    Shard ofVisitor = wards.world.leaderOf("visitor0");
+    String patient =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "p" + i)
+            .filter(it -> !wards.world.leaderOf(it).equals(ofVisitor))
+            .findFirst()
+            .orElseThrow();
+    wards.table.down = true;
+    IntStream.range(0, 600).forEach(i -> wards.move(patient, BED + i));
+    wards.world.pass(3_000);
+    wards.control(QueueControl.newBuilder().setCatchUpCap(20));
+    wards.world.pass(100);
+    wards.table.down = false;
+    wards.world.pass(4_000);
+
+    assertThatVisitorsArriveWithinASecond(wards);
+    assertThat(wards.table.places.get(patient)).hasSizeBetween(100, 500);
   }
 
   /** For twelve seconds, each of some patients gets an update a second that is tied to nothing. */

@@ -1,6 +1,8 @@
 package io.fencepost.core.courier;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.fencepost.core.port.OtherShards;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.LoanId;
 import io.fencepost.protocol.LoanOutcome;
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Borrowing {
   private static final long EXTEND_NANOS = Lender.LAPSE_NANOS / 4;
+
+  /** The least that is worth a call, and all that is asked for after a failure. */
+  private static final int FEW_WRITES = 64;
+
   private static final long LEAST_RETRY_NANOS = 2_000_000;
   private static final long MOST_RETRY_NANOS = 50_000_000;
 
@@ -41,6 +47,9 @@ final class Borrowing {
 
   List<Write> further = List.of();
 
+  /** Whether the others must get on first. It then lends only the time of its oldest update. */
+  boolean isAhead;
+
   private final Borrower borrower;
   private final LongSupplier nanoClock;
   private final ArrayDeque<LoanOutcome> outcomes = new ArrayDeque<>();
@@ -57,6 +66,10 @@ final class Borrowing {
   private long retryNanos;
   private long nextAskNanos;
   private long extendNanos;
+  private long usedNanos;
+  private int takenInThisRound;
+  private int takenInLastRound;
+  private boolean wasTakenFrom;
 
   Borrowing(long from, Borrower borrower, LongSupplier nanoClock) {
     this.from = from;
@@ -93,22 +106,48 @@ final class Borrowing {
   Write take() {
     Write next = writes.remove();
     bytes -= next.getSerializedSize();
+    takenInThisRound++;
+    wasTakenFrom = true;
     return next;
   }
 
+  void beginRound() {
+    takenInLastRound = takenInThisRound;
+    takenInThisRound = 0;
+  }
+
   /** A new loan is asked for only once the shard has had the outcome of the last. */
-  boolean mayAsk(int most) {
+  boolean mayAsk() {
     return !asking
-        && (hasLoan() || !telling)
-        && 2 * writes.size() < most
+        && (hasLoan() ? !isAhead : !telling)
+        && 2 * writes.size() < share()
         && 2 * bytes < Batch.FULL_BYTES
         && nanoClock.getAsLong() >= nextAskNanos;
+  }
+
+  /** About what the shard has of a batch. */
+  private int share() {
+    int taken = Math.max(takenInThisRound, takenInLastRound);
+    return Ints.constrainToRange(taken + taken / 2, FEW_WRITES, Batch.MAX_ENTRIES);
+  }
+
+  /** Ends the loan if it has updates, and no batch has been able to take any for so long. */
+  void giveBackIfIdle(long idleNanos) {
+    long nowNanos = nanoClock.getAsLong();
+    if (wasTakenFrom || writes.isEmpty()) {
+      wasTakenFrom = false;
+      usedNanos = nowNanos;
+    } else if (nowNanos - usedNanos >= idleNanos && lent - settled == writes.size()) {
+      isAhead = true;
+      settle(LoanOutcome.newBuilder().setReturnsInMs(OtherShards.CALL_MILLIS), List.of());
+    }
   }
 
   /**
    * @param horizonMicros no node's commit clock shows less
    */
-  void ask(MergeCall.Builder wish, long round, long horizonMicros) {
+  void ask(MergeCall.Builder wish, boolean onlyFew, long round, long horizonMicros) {
+    wish.setBorrow(isAhead ? 0 : onlyFew ? FEW_WRITES : share());
     asking = true;
     if (loan != null) {
       wish.setContinues(loan).setLent(lent);
@@ -196,7 +235,7 @@ final class Borrowing {
       if (isLent) {
         add(reply, round, horizonMicros);
       }
-      boolean gotOn = isLent && (reply.getWritesCount() > 0 || !hasMore || isCapped);
+      boolean gotOn = isLent && (reply.getWritesCount() > 0 || !hasMore || isCapped || isAhead);
       retryNanos =
           gotOn ? 0 : Longs.constrainToRange(2 * retryNanos, LEAST_RETRY_NANOS, MOST_RETRY_NANOS);
       nextAskNanos = nanoClock.getAsLong() + retryNanos;
@@ -210,6 +249,9 @@ final class Borrowing {
       lent = 0;
       settled = 0;
       extendNanos = nanoClock.getAsLong() + EXTEND_NANOS;
+    }
+    if (writes.isEmpty()) {
+      usedNanos = nanoClock.getAsLong();
     }
     for (Write write : reply.getWritesList()) {
       writes.add(write);

@@ -19,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Merger}'s dealings with all shards, which are named by their first hashes. */
 final class Borrowings implements Borrowing.Borrower {
+  /** A lent update cannot go out of turn, so none is kept for long that no batch can take. */
+  private static final long LEAST_IDLE_NANOS = 400_000_000;
+
+  /** Where calls are slow, a round takes a few of them. */
+  private static final int CALLS_UNTIL_IDLE = 4;
+
+  private static final int SMOOTHING = 32;
+
   private final MergeCall.Stream stream;
   private final Lender own;
   private final ApplyQueue queue;
@@ -26,6 +34,9 @@ final class Borrowings implements Borrowing.Borrower {
   private final BiConsumer<Borrowing, MergeReply.State> listener;
   private final Map<Long, Borrowing> byShard = new TreeMap<>();
   private List<Borrowing> all = List.of();
+
+  /** Of the calls that have lately succeeded. */
+  private long slowestNanos;
 
   Borrowings(
       MergeCall.Stream stream,
@@ -111,11 +122,13 @@ final class Borrowings implements Borrowing.Borrower {
         .forEach(it -> it.settle(outcome.clone(), List.of()));
   }
 
-  /** Ends the loans that have updates. None of those may be in a batch. */
-  void giveUpdatesBack(LoanOutcome outcome) {
-    all.stream()
-        .filter(it -> !it.writes.isEmpty())
-        .forEach(it -> it.settle(outcome.toBuilder(), List.of()));
+  void giveIdleOnesBack() {
+    long idleNanos = Math.max(LEAST_IDLE_NANOS, CALLS_UNTIL_IDLE * slowestNanos);
+    all.forEach(it -> it.giveBackIfIdle(idleNanos));
+  }
+
+  void noneIsAhead() {
+    all.forEach(it -> it.isAhead = false);
   }
 
   @Override
@@ -128,8 +141,17 @@ final class Borrowings implements Borrowing.Borrower {
     if (shard == call.getMerger()) {
       own.handle(call.build(), replied);
     } else {
-      ports.otherShards().call(call.build(), replied);
+      long sentNanos = ports.nanoClock().getAsLong();
+      ports.otherShards().call(call.build(), reply -> replied.accept(timed(reply, sentNanos)));
     }
+  }
+
+  private MergeReply timed(MergeReply reply, long sentNanos) {
+    if (reply.getState() == MergeReply.State.LENT) {
+      long nanos = ports.nanoClock().getAsLong() - sentNanos;
+      slowestNanos = Math.max(nanos, slowestNanos - slowestNanos / SMOOTHING);
+    }
+    return reply;
   }
 
   @Override

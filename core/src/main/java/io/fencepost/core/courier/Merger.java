@@ -31,7 +31,7 @@ final class Merger {
   /** A round that has got no further for so long ends. It outlasts a dead merger's loans. */
   private static final long GATHER_NANOS = Lender.LAPSE_NANOS + 500_000_000;
 
-  /** After so long, a silent shard no longer keeps the others' updates from the fast lane. */
+  /** After so long, a batch goes as it is. */
   private static final long PATIENCE_NANOS = 400_000_000;
 
   private static final long SLACK_NANOS = 200_000_000;
@@ -62,11 +62,6 @@ final class Merger {
 
     /** Whether the shards have more than the batch could take. */
     boolean isBehind;
-
-    /** Set while the others have their updates back, and only this one is asked. */
-    @Nullable Borrowing awaited;
-
-    boolean hasAwaited;
 
     Round(long number, long nowNanos, MergedBatch batch) {
       this.number = number;
@@ -127,7 +122,14 @@ final class Merger {
 
   void tick(long nowNanos) {
     own.tick(nowNanos);
-    advance(() -> loans.all().forEach(it -> it.extendIfDue(reachedMicros)));
+    advance(this::lookAfterLoans);
+  }
+
+  private void lookAfterLoans() {
+    if (isInOrder) {
+      loans.giveIdleOnesBack();
+    }
+    loans.all().forEach(it -> it.extendIfDue(reachedMicros));
   }
 
   private void heard(Borrowing from, MergeReply.State state) {
@@ -171,6 +173,7 @@ final class Merger {
     if (round == null && nowNanos >= nextRoundNanos && (hasRole || wantsRole())) {
       round = new Round(++rounds, nowNanos, new MergedBatch(pace.mostWrites()));
       loans.learnShards();
+      loans.all().forEach(Borrowing::beginRound);
     }
     Round current = round;
     if (current != null && !current.isComplete) {
@@ -189,28 +192,21 @@ final class Merger {
   }
 
   private void gather(Round current, long nowNanos) {
-    Borrowing awaited = hasRole ? current.awaited : loans.first();
-    if (awaited != null && awaited.hasLoan() && (!hasRole || hasGotOn(awaited, current))) {
+    if (!hasRole && loans.first().hasLoan()) {
       hasRole = true;
-      current.awaited = null;
       current.advancedNanos = nowNanos;
-      awaited = null;
     }
-    Borrowing lacking = awaited != null ? awaited : merge(current, nowNanos);
+    Borrowing lacking = hasRole ? merge(current, nowNanos) : loans.first();
     if (current.isComplete) {
       pace.gathered(nowNanos - current.beganNanos);
       return;
     }
-    for (Borrowing loan : awaited != null ? List.of(awaited) : loans.all()) {
+    for (Borrowing loan : hasRole ? loans.all() : List.of(lacking)) {
       ask(loan, current);
     }
     if (nowNanos - current.advancedNanos >= PATIENCE_NANOS && !isWriting) {
       loseHope(current, lacking, nowNanos);
     }
-  }
-
-  private boolean hasGotOn(Borrowing loan, Round current) {
-    return !loan.writes.isEmpty() || isSpent(loan, current);
   }
 
   /** Whether the shard has lent all that it will for this round. */
@@ -227,8 +223,11 @@ final class Merger {
     }
     int before = current.batch.writes.size();
     Borrowing next = current.batch.takeFrom(loans.covering());
-    if (current.batch.writes.size() > before) {
+    if (current.batch.writes.size() > before || next.isAhead) {
       current.advancedNanos = nowNanos;
+    }
+    if (next.isAhead) {
+      loans.noneIsAhead();
     }
     current.isComplete = current.batch.isFull() || isSpent(next, current);
     current.isBehind = current.batch.isFull() || next.hasMore();
@@ -236,10 +235,10 @@ final class Merger {
   }
 
   private void ask(Borrowing loan, Round current) {
-    int most = pace.piece(loans.all().size());
-    if (!isSpent(loan, current) && loan.mayAsk(most)) {
+    if (!isSpent(loan, current) && loan.mayAsk()) {
       loan.ask(
-          MergeCall.newBuilder().setBorrow(most).setWantsFurther(isTroubled()),
+          MergeCall.newBuilder().setWantsFurther(isTroubled()),
+          /* onlyFew= */ pace.hasFailed(),
           current.number,
           isInOrder ? ports.otherShards().commitClock().earliest() : Long.MAX_VALUE);
     }
@@ -261,11 +260,6 @@ final class Merger {
       current.isComplete = true;
     } else if (isOver) {
       probe(lacking);
-    } else if (hasRole && !current.hasAwaited) {
-      current.hasAwaited = true;
-      current.awaited = lacking;
-      loans.giveUpdatesBack(
-          LoanOutcome.newBuilder().setReturnsInMs(millisOf(Lender.LAPSE_NANOS)).build());
     }
   }
 
@@ -395,6 +389,7 @@ final class Merger {
   /** Drops what has been gathered. The loans must then be given back, with what it returns. */
   private LoanOutcome.Builder end(boolean goOn, long nextNanos) {
     round = null;
+    loans.noneIsAhead();
     hasRole &= goOn && isInOrder && !mustYield;
     mustYield = false;
     mustBeginAgain = false;

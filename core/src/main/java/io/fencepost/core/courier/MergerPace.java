@@ -12,9 +12,6 @@ final class MergerPace {
   private static final long QUICK_NANOS = 250_000_000;
   private static final long SLOW_NANOS = 1_000_000_000;
 
-  /** Of each shard, after a failure. Likewise the least that is worth a call. */
-  private static final int FEW_WRITES = 64;
-
   /** Half of such a batch is still worth its transactions. */
   private static final int PLENTY_OF_WRITES = 1_000;
 
@@ -42,12 +39,6 @@ final class MergerPace {
   /** Whether the last batch got nowhere. */
   boolean hasFailed() {
     return rests > 0;
-  }
-
-  /** How many updates to ask a shard for at a time. */
-  int piece(int shards) {
-    int share = hasFailed() ? 0 : 2 * mostWrites / shards;
-    return Ints.constrainToRange(share, FEW_WRITES, Batch.MAX_ENTRIES);
   }
 
   /** From the beginning of one round to that of the next, unless updates are left over. */
