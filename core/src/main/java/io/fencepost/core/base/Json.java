@@ -36,7 +36,7 @@ public final class Json {
 
   /** The same, and no object repeats a name. Readers differ on which of its values would count. */
   public static boolean isUnambiguous(ByteString text) {
-    return isValid(text, true);
+    return PlainJson.passes(text) || isValid(text, true);
   }
 
   /** Drops the space between tokens, so that a write is the same however it was laid out. */
@@ -56,7 +56,7 @@ public final class Json {
     return ByteString.copyFrom(kept, 0, size);
   }
 
-  private static boolean isValid(ByteString text, boolean uniqueNames) {
+  static boolean isValid(ByteString text, boolean uniqueNames) {
     try (JsonParser parser = parserOf(text, uniqueNames)) {
       if (parser.nextToken() == null) {
         return false;

@@ -1,0 +1,65 @@
+# What an update costs the nodes
+
+## The problem
+
+At the peak the three nodes took about 320 µs of processor time for an update, and their loops were always full. The bare prototype, which only exchanges and syncs the same bytes, takes 137 µs on such a machine.
+The target was 160. **It is missed.**
+
+## How it was measured
+
+*Full size* is the traffic of `peak-short.json` on a virtual machine of 32 cores (AMD EPYC, Java 17, a heap of 4 GB), from its 15th second on, without the compilers' time. Variants that need no restart took turns of 4 s within one run.
+*One shard* is a driver that runs a leader and a follower on real record files, with no network or log. Two copies of it ran side by side. Its figures are about half of those at full size, where the caches are colder.
+The scripts, the driver and all switches are on the branch `experiment/cost-of-an-update`, under `lab/speed`.
+
+## Where the time goes
+
+This is a profile of `e4821c12` at full size, with 275 µs in all. The timer of the profiler missed the couriers' beat, so their share is from the driver.
+
+| | µs | what would lower it |
+| --- | --- | --- |
+| The kernel sends two answers and reads two requests | 53 | One exchange for an update. Loopback also charges the node for waking the client |
+| Netty and encoding for those, and sleeping | 25 | |
+| Parsing and checking the requests | 22 | |
+| The leader's locks, previews, entries and replay | 40 | |
+| Its couriers and marks | 10 | |
+| Consensus, and the peers' sockets | 20 | |
+| The log's writer, and zeroing its files | 19 | |
+| Two followers' parsing and replay | 18 | |
+| Three writers and cleaners of records | 27, and 40 to 50 once the cleaners run | |
+| Calls to the stand-in databases | 27 | A leaner wire to them, which no real database would gain from |
+| The collector's threads, and all others | 14 | |
+
+**The limit of this design is about 92 µs:** the kernel's part of the clients' sockets, and all of consensus and the log. The other two thirds are Java code in which no method takes 2%.
+Much of that is the first touch of an object, or of a slot of the index, that has left the cache.
+
+## What each change gained
+
+| change | where | gain | kept |
+| --- | --- | --- | --- |
+| [Six shards](number-of-shards.md) instead of 24 | full size | none, but a leader's loss is survived | yes |
+| A gap of 0.5 ms behind an entry in flight; of 1 ms | full size, 4 to 6 cores stolen | none shown: 299 µs without, 300 and 299 with | 0.5 ms, which is what `round_micros` always said |
+| A loop rests until its turn has taken 200 µs | full size | 284 to 273 µs, but p50 rose from 3.7 ms to 4.9, and p99 from 10.0 to 12.8 | no |
+| Followers parse an entry where they replay it | full size | moves 2.6 µs off the loops | yes |
+| A queued update keeps its size | one shard | the leader 27 to 24.4 µs, and each follower 5.8 to 5.0 | yes |
+| Ordinary JSON passes without a parser | one shard | the leader 24.6 to 22.5 µs, and 3 KB less | yes |
+| The writer indexes its rows after each step | one shard | 0.3 µs at most | no |
+| Another instruction to prefetch new objects | one shard | within the noise | no |
+| Inlining of 150 and 1,000 bytes | one shard | 5% | see below |
+| The JVM's usual inlining | one shard; full size | 15%; but the compilers still took six cores after 15 s, and 16,000 updates of the cold start failed | no |
+| The parallel collector | one shard | the leader 29.3 to 22.0 µs | see below |
+
+We had guessed that the loops' small turns were the largest cost, at about 65 µs. Resting showed them to be 11.
+
+## What was not built
+
+- **Records in memory, with a checkpoint.** A trial without any checkpoint had saved the writers' 27 µs. But a checkpoint must write each record that changed, and the keys are spread too widely for that to be less.
+  Of 40,000 updates to a shard of the short run, two thirds are for different entities (calculated), and a whole record is several times as large as a change. The store already is a cache with a checkpoint of changes.
+- **An update kept as bytes.** Parsing and building the messages of requests, previews and entries comes to about 20 µs, of which perhaps half could go. Each rule would then exist for bytes and for messages.
+- **One courier for each node and database.** A node's shards already share each call and each mark, and a node now leads only two.
+- **The mark inside its batch's transaction.** [It was rejected before](marks.md#options-that-were-not-built), and a batch now has several transactions.
+
+## Light load
+
+At 2,000 updates a second the nodes took 3.4 cores on that machine, against a target of 1. The waits were 1.6 ms at the median and 2.8 at p99.
+The loops took 1.7 cores, the log's writers 0.6, and the calls to the databases 0.5. Each update has an entry, three syncs and many wake-ups to itself, and each of these begins with cold caches.
+Resting and a longer gap changed nothing. Only making updates wait for each other would, which trades the callers' time for cores that are idle anyway.
