@@ -12,3 +12,15 @@ The beat is there because each batch costs the database a sync. But that databas
 | A beat of 30 ms for every database | It overloaded the 28 stand-ins, and the lag grew |
 | A beat of 25 ms for the busiest alone, set by hand, with no disk | 24 ms at the median, and 56 at p99 |
 | **The shortest of 10, 20 and 50 ms that leaves 80 writes in a node's batch, while answers take at most two beats** | It needs no setting, and a slow database keeps the usual beat |
+
+## What it gave
+
+These are single runs of the peak on a virtual machine of 32 cores. Each figure is the p99 of the busiest database's lag in one second, in ms.
+
+| the stand-ins' files | cores stolen | the median second | the worst second |
+| --- | --- | --- | --- |
+| in memory | 0.5 | 24 | 49 |
+| on the disk of the three nodes | 1.1 | 49 and 57 | 175 and 84 |
+
+With the usual beat, the p99 of a whole run on the shared disk had been 130. In a run that lost four cores, the lag was hundreds of milliseconds with either beat.
+The other 27 databases get too few writes for a shorter beat, and lag as before.

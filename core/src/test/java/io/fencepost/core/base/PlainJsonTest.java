@@ -56,7 +56,8 @@ class PlainJsonTest {
   private static ByteString changed(ByteString text, SplittableRandom random) {
     int from = random.nextInt(text.size() + 1);
     int until = Math.min(text.size(), from + random.nextInt(2));
-    ByteString middle = ByteString.copyFrom(LIKELY, random.nextInt(LIKELY.length), random.nextInt(2));
+    ByteString middle =
+        ByteString.copyFrom(LIKELY, random.nextInt(LIKELY.length), random.nextInt(2));
     return text.substring(0, from).concat(middle).concat(text.substring(until));
   }
 }
