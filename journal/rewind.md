@@ -34,6 +34,8 @@ For MariaDB I found no proof. Its `server_id` changes in a fail-over, but equall
 
 - **A given-up update was run after all.** I had asked `Fates` about a span of tokens, taking it for "any update within". It means "the one update within", which its links narrow to the last. Both tests of that failed at their first run.
 - **Two of 250 seeds ended with conflicts in an ordered database.** An update that had gone out of turn was requeued into the backlog, while an older one still waited in the line. A courier takes the whole backlog for older than the line. So the end of a rewind shelves the line.
+- **A second fail-over in the middle of a rewind lost an update unnoticed.** The first rewind had dismissed all witnesses, and noted whichever server it found at its end. Now it keeps the server that it began for. The test still failed, since the first rewind's deliveries made ten seconds look healthy. So a rewind reaches back beyond the one just before it.
+- **A slow resync could list as lost what a rewind had queued again meanwhile.** A repair now logs nothing if a rewind has moved on since it first looked.
 
 In the case RW1, a fail-over under load loses 365 charges while a node dies. All were back, once and in order, 3.0 s after the promotion (one run, on four cores).
 

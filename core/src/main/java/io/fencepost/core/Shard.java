@@ -36,6 +36,7 @@ import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.ParkedPage;
 import io.fencepost.protocol.PreviewRewindRequest;
 import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.Rewind;
 import io.fencepost.protocol.RewindPreview;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.Split;
@@ -344,6 +345,14 @@ public final class Shard {
     } else {
       reign.merge(call, reply);
     }
+  }
+
+  /** Each queue's latest, as far as this replica has replayed. */
+  public List<Rewind> rewinds() {
+    return state.queues().all().stream()
+        .map(queue -> queue.rewinds().latest())
+        .filter(rewind -> rewind.getStage() != Rewind.Stage.STAGE_UNSPECIFIED)
+        .toList();
   }
 
   /** Empty unless it serves that key hash, and has that database. */

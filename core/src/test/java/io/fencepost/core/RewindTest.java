@@ -85,6 +85,28 @@ class RewindTest {
     assertThat(wards.table.conflicts).isZero();
   }
 
+  /** The first has lost all the witnesses, and the second only another entity's update. */
+  @Test
+  void aSecondFailOverInTheMiddleOfTheRewindIsHealedToo() {
+    wards.table.tied = false;
+    wards.table.timeline = 1;
+    move("before");
+    Runnable further = wards.table.copy();
+    move("early");
+    Runnable standby = wards.table.copy();
+    IntStream.range(0, 40).forEach(i -> move("late/" + i));
+    wards.world.pass(2_000);
+    failOver(standby);
+    for (int millis = 0; millis < 9_000 && requeued() < 40; millis++) {
+      wards.world.pass(1);
+    }
+
+    failOver(further);
+    wards.world.pass(3_000);
+
+    assertHealed();
+  }
+
   @Test
   void anOrderedDatabaseGetsNothingUntilEveryShardHasRequeued() {
     wards = new Wards(3, 4, 0);
@@ -394,6 +416,10 @@ class RewindTest {
     assertThat(awaitEnd()).containsOnly(Stage.COMPLETE);
     wards.awaitAllDelivered(30_000);
     assertThat(reports()).noneMatch(QueueReport::hasAlarm);
+  }
+
+  private long requeued() {
+    return wards.world.leaders().get(0).rewinds().stream().mapToLong(Rewind::getRequeued).sum();
   }
 
   private List<QueueReport> reports() {

@@ -7,6 +7,7 @@ import io.fencepost.core.courier.Courier;
 import io.fencepost.core.rewind.Rewinder;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.EarlierOffers;
+import io.fencepost.core.state.Rewinds;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.Failure;
@@ -99,7 +100,7 @@ final class Controls {
 
     } else if (control.hasRewind()) {
       rewind(queue, control.getRewind(), done);
-    } else if (queue.rewinds().isUnderWay() && isRepair(control)) {
+    } else if (queue.rewinds().isUnderWay() && Rewinds.clashWith(control)) {
       done.accept(refusal(Code.BUSY, "The database is being rewound. Try again once that ends."));
     } else if (control.hasGiveUp()) {
       giveUp(queue, control.getGiveUp(), done);
@@ -130,13 +131,6 @@ final class Controls {
     return EarlierOffers.areJudgedBy(control)
         ? control.toBuilder().setQueuedThrough(queue.earlierOffers().queuedThrough()).build()
         : control;
-  }
-
-  /** It would go past updates that are about to be queued again. */
-  private static boolean isRepair(QueueControl control) {
-    return control.getLossesList().stream().anyMatch(Loss::getUnsure)
-        || control.getResumptionsCount() + control.getDecisionsCount() > 0
-        || control.getClearAlarmsCount() > 0;
   }
 
   private void rewind(ApplyQueue queue, Rewind wish, Consumer<Optional<Failure>> done) {

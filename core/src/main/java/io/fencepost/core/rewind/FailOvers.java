@@ -12,7 +12,7 @@ import io.fencepost.protocol.ServerEpoch;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /**
  * Says when a database may be rewound unasked. Its server must prove that data and fence went back
@@ -28,12 +28,12 @@ final class FailOvers {
   private final ApplyQueue queue;
   private final Ports ports;
   private final ProgressLog log;
-  private final LongConsumer beginRewind;
+  private final Consumer<ServerEpoch> beginRewind;
   private long nextLookNanos;
   private boolean isBusy;
   private boolean hadAlarm;
 
-  FailOvers(ApplyQueue queue, Ports ports, ProgressLog log, LongConsumer beginRewind) {
+  FailOvers(ApplyQueue queue, Ports ports, ProgressLog log, Consumer<ServerEpoch> beginRewind) {
     this.queue = queue;
     this.ports = ports;
     this.log = log;
@@ -86,7 +86,7 @@ final class FailOvers {
       return;
     }
     if (seen.isPresent() && noted.filter(it -> isPromoted(it, seen.get())).isPresent()) {
-      beginRewind.accept(31 * seen.get().getSystem() + seen.get().getTimeline());
+      beginRewind.accept(seen.get());
     } else if (isUnexplained ? noted.isPresent() : !hasAlarm && !seen.equals(noted)) {
       isBusy = true;
       Progress.Builder progress = Progress.newBuilder().setDatabase(queue.database().getId());

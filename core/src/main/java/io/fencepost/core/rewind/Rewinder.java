@@ -13,6 +13,7 @@ import io.fencepost.protocol.Rewind;
 import io.fencepost.protocol.Rewind.Stage;
 import io.fencepost.protocol.RewindPreview;
 import io.fencepost.protocol.RewindStep;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.StoredQueueEntry;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -95,14 +96,14 @@ public final class Rewinder {
       pause.stop();
       return record(step().setEnd(Stage.CANCELLED)).build();
     }
-    return beginningOf(wish.getId(), /* unasked= */ false);
+    return beginningOf(Rewind.newBuilder().setId(wish.getId()).build());
   }
 
   /** Another shard's {@link RollCall}. A reply without a rewind means that it should ask again. */
   public MergeReply toldOf(Rewind other) {
     Rewind own = queue.rewinds().latest();
     if (!queue.rewinds().hasBegun(other.getId())) {
-      begin(other.getId(), other.getUnasked());
+      begin(other);
     } else if (own.getId() != other.getId() || own.getStage() != Stage.SURVEYING) {
       Rewind part = own.getId() == other.getId() ? own : Rewind.getDefaultInstance();
       return MergeReply.newBuilder().setUntil(range.getUntil()).setRewind(part).build();
@@ -150,22 +151,27 @@ public final class Rewinder {
         .build();
   }
 
-  private void beginUnasked(long id) {
-    // A server that has been rewound to can be met again, as when two primaries take turns.
-    begin(queue.rewinds().hasBegun(id) ? id + queue.rewinds().latest().getBeganMs() : id, true);
+  /** All shards that notice the fail-over come to the same id. */
+  private void beginUnasked(ServerEpoch epoch) {
+    long id = 31 * epoch.getSystem() + epoch.getTimeline();
+    while (queue.rewinds().hasBegun(id)) {
+      id = 31 * id + 1; // The old primary has been back in between.
+    }
+    begin(Rewind.newBuilder().setId(id).setUnasked(true).setEpoch(epoch).build());
   }
 
-  private void begin(long id, boolean unasked) {
-    if (beginning.add(id)) {
-      log.add(beginningOf(id, unasked), () -> {});
+  private void begin(Rewind next) {
+    if (beginning.add(next.getId())) {
+      log.add(beginningOf(next), () -> {});
     }
   }
 
-  private Progress beginningOf(long id, boolean unasked) {
+  private Progress beginningOf(Rewind next) {
     RewindStep.Builder step = RewindStep.newBuilder();
     step.getBeginBuilder()
-        .setId(id)
-        .setUnasked(unasked)
+        .setId(next.getId())
+        .setUnasked(next.getUnasked())
+        .setEpoch(next.getEpoch())
         .setBeganMs(ports.otherShards().wallMicros() / 1_000);
     return record(step).build();
   }
@@ -198,7 +204,7 @@ public final class Rewinder {
         };
     Search search = new Search(queue, range, ports, expectations, pause, found, unlessSilent);
     if (rewind.getUnasked()) {
-      search.throughFailOver(rewind.getBeganMs());
+      search.throughFailOver(rewind.getBeyondMs());
     } else {
       search.throughAll();
     }

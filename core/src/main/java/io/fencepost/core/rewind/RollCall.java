@@ -36,7 +36,7 @@ final class RollCall {
         MergeCall.newBuilder()
             .setMerger(own.getFrom())
             .setDatabase(database)
-            .setRewind(Rewind.newBuilder().setId(rewind.getId()).setUnasked(rewind.getUnasked()))
+            .setRewind(rewind)
             .build();
     missing.add(Range.closedOpen(0L, KeyHash.SPACE));
     missing.remove(Range.closedOpen(own.getFrom(), own.getUntil()));

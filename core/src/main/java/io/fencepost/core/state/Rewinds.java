@@ -1,7 +1,9 @@
 package io.fencepost.core.state;
 
 import io.fencepost.protocol.LogEntry;
+import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.Rewind;
 import io.fencepost.protocol.Rewind.Stage;
@@ -14,6 +16,7 @@ import java.util.Optional;
 /** One queue's latest rewind, and the server that it takes its database for. */
 public final class Rewinds {
   private static final int IDS_REMEMBERED = 16;
+  private static final long JUST_BEFORE_MILLIS = 10 * 60_000;
 
   /** Other shards may still tell of these, which must not begin them again. */
   private final ArrayDeque<Long> ids;
@@ -38,6 +41,13 @@ public final class Rewinds {
       }
     }
     return false;
+  }
+
+  /** Whether it comes from a repair, which could go past updates that a rewind queues again. */
+  public static boolean clashWith(QueueControl control) {
+    return control.getLossesList().stream().anyMatch(Loss::getUnsure)
+        || control.getResumptionsCount() + control.getDecisionsCount() > 0
+        || control.getClearAlarmsCount() > 0;
   }
 
   public static boolean isUnderWay(Rewind rewind) {
@@ -88,10 +98,23 @@ public final class Rewinds {
             .setId(next.getId())
             .setBeganMs(next.getBeganMs())
             .setUnasked(unasked)
+            .setEpoch(next.getEpoch())
+            .setBeyondMs(reachOf(next))
             .setDoubted(isUnderWay() ? latest.getDoubted() : isInDoubt)
             .setStage(unasked ? Stage.SURVEYING : Stage.REQUEUING)
             .build();
-    forgetEpoch();
+    // So that a further fail-over, in the middle of this rewind, is noticed once it has ended.
+    epoch = unasked && !latest.getDoubted() ? next.getEpoch() : ServerEpoch.getDefaultInstance();
+  }
+
+  /** 0 after an operator's rewind, which notes no times. */
+  private long reachOf(Rewind next) {
+    if (!isUnderWay() && next.getBeganMs() - latest.getBeganMs() > JUST_BEFORE_MILLIS) {
+      return next.getBeganMs();
+    }
+    long oldestMillis = latest.getLack().getOldestMs();
+    long reached = latest.getUnasked() ? latest.getBeyondMs() : 0;
+    return oldestMillis == 0 ? reached : Math.min(reached, oldestMillis);
   }
 
   /** Whether the step is of the rewind that is under way. Another may have overtaken it. */
@@ -106,6 +129,9 @@ public final class Rewinds {
     }
     if (step.hasEnd()) {
       next.setStage(step.getEnd());
+      if (step.getEnd() != Stage.COMPLETE) {
+        forgetEpoch();
+      }
     }
     latest = next.setRequeued(latest.getRequeued() + step.getRequeuedCount()).build();
   }

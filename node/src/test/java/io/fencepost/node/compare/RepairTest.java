@@ -3,6 +3,7 @@ package io.fencepost.node.compare;
 import static io.fencepost.node.compare.PaperShards.DATABASE;
 import static io.fencepost.node.compare.Run.ENTITIES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.fencepost.protocol.CompareRequest;
@@ -16,9 +17,11 @@ import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.LossPage;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ParkedChain.Reason;
+import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.ReconcileRequest;
 import io.fencepost.protocol.ReconcileRequest.Step;
 import io.fencepost.protocol.RecordCursor;
+import io.fencepost.protocol.Rewind;
 import io.fencepost.protocol.SeenRows;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.StampedTarget;
@@ -116,6 +119,39 @@ class RepairTest {
     List<Loss> losses = losses(run);
     assertThat(undone).as("Losses unlisted").allMatch(it -> isListed(entity, it, losses));
     assertThat(database.row(entity).getValue()).isEqualTo(run.partOf(entity));
+  }
+
+  @Test
+  void aResyncThatARewindHasOvertakenListsNothingAsLost() {
+    Run run = new Run(1);
+    run.drain();
+    PaperDatabase database = run.shards.database;
+    String entity = ENTITIES.get(0);
+    HeldRow onStandby = database.row(entity);
+    update(run, entity, 1);
+    run.drain();
+    database.rows.put(entity, onStandby);
+    database.valuesAreRead = new CompletableFuture<>();
+    CompareRequest request =
+        CompareRequest.newBuilder()
+            .setDatabase(DATABASE)
+            .setFrom(RecordCursor.newBuilder().setHash(KeyHash.of(entity)))
+            .setUntilHash(KeyHash.SPACE)
+            .setRestore(true)
+            .build();
+    CompletableFuture<?> page = run.shards.comparerFor(KeyHash.of(entity)).compare(request);
+    run.pass(2_000);
+
+    run.shards.control(QueueControl.newBuilder().setRewind(Rewind.newBuilder().setId(1)));
+    run.pass(2_000);
+    Rewind.Builder cancel = Rewind.newBuilder().setStage(Rewind.Stage.CANCELLED);
+    run.shards.control(QueueControl.newBuilder().setRewind(cancel));
+    run.pass(2_000);
+    database.valuesAreRead.complete(true);
+    run.until(page::isDone);
+
+    assertThatThrownBy(page::join).hasMessageContaining("overtaken");
+    assertThat(losses(run)).isEmpty();
   }
 
   @ParameterizedTest

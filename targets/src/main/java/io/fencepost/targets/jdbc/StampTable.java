@@ -116,6 +116,7 @@ public final class StampTable {
    * @return what the transaction must give to {@link #noteRows} at its end
    */
   public List<TokenTable> holdFor(Connection connection, List<Write> writes) throws SQLException {
+    dialect.inspector().requireEpochOf(connection, writes);
     if (own.isEmpty()) {
       return List.of();
     }
@@ -123,7 +124,6 @@ public final class StampTable {
     if (StampedTarget.hasUpdates(writes) && pauseOf(slots) != passedPause) {
       throw new NotStamped();
     }
-    dialect.inspector().requireEpochOf(connection, writes);
     for (TokenTable table : tokenTables) {
       if (table.hadRows(slots) && StampedTarget.hasUpdates(writes)) {
         Sql.queue(
