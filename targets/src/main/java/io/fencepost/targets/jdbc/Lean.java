@@ -59,7 +59,7 @@ public final class Lean {
     return isOn;
   }
 
-  /** Whether a write may have to demand the very row that was locked. */
+  /** If so, each part stays next to its events, and may have to demand the row that was locked. */
   public boolean writesSingly() {
     return writesSingly;
   }

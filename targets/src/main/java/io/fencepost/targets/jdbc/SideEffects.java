@@ -48,7 +48,7 @@ public interface SideEffects {
    * and their events only afterwards.
    */
   default boolean allowSharingIfIndependent(boolean withEvents) {
-    return !withEvents;
+    return true;
   }
 
   /** Queues a check that parts which were written in one go have changed no setting. */

@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc;
 
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.protocol.Answer.Verdict.REJECTED;
 import static io.fencepost.protocol.Answer.Verdict.STALE;
 import static io.fencepost.protocol.Answer.Verdict.VERDICT_UNSPECIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -161,7 +162,12 @@ class LanesTest extends OnEachServer {
   @Test
   void anEventThatAsksForItsOwnPartsNumberGetsIt() {
     open(Way.COLUMNS);
-    String number = server.either("currval('audit_n_seq')", "(SELECT max(n) FROM audit)");
+    String number = server.either("currval('audit_n_seq')", "LASTVAL(numbers)");
+    if (server == Server.MARIADB) {
+      server.execute("CREATE SEQUENCE numbers", "DROP TRIGGER on_INSERT");
+      server.execute(
+          "CREATE TRIGGER on_INSERT AFTER INSERT ON stays FOR EACH ROW INSERT INTO audit (n, id) VALUES (NEXTVAL(numbers), NEW.id)");
+    }
     Target target =
         connect(
             "{independent_entities: true, independent_keys: [one_a_bed, born_to], %s, events: {order: \"INSERT INTO orders (id, token) VALUES (:entity, %s)\"}}"
@@ -181,6 +187,34 @@ class LanesTest extends OnEachServer {
     assertThat(
             server.query("SELECT o.id FROM orders o JOIN audit a ON a.n = o.token AND a.id = o.id"))
         .hasSize(9);
+  }
+
+  @Test
+  void valuesOfSeveralKindsArriveExactlyInOneStatement() {
+    server.execute(
+        "CREATE TABLE charts (id int PRIMARY KEY, note varchar(9) %s, dose numeric(21,1))"
+            .formatted(server.either("", "CHARACTER SET latin1")));
+    Target target =
+        connect("{columns: {table: charts, key_column: id, fields: {note: note, dose: dose}}}");
+    List<String> parts =
+        List.of(
+            "{'note':'é','dose':9007199254740993}",
+            "{'note':'007','dose':0.1}",
+            "{'note':null}",
+            "{'note':'far too long','dose':1}");
+    for (int most = 0; most <= parts.size(); most++) {
+      List<Write> batch = new ArrayList<>();
+      for (int n = 0; n < parts.size(); n++) {
+        ByteString part = ByteString.copyFromUtf8(n < most ? json(parts.get(n)) : "{}");
+        batch.add(next("" + n, new Stay(null, null)).clearCommittedUs().setValue(part).build());
+      }
+      assertThat(target.apply(batch).join())
+          .extracting(Answer::getVerdict)
+          .containsExactly(APPLIED, APPLIED, APPLIED, most == parts.size() ? REJECTED : APPLIED);
+    }
+
+    assertThat(server.query("SELECT concat_ws(' ', note, dose) FROM charts ORDER BY id"))
+        .containsExactly("é 9007199254740993.0", "007 0.1", "", "");
   }
 
   @Test

@@ -145,13 +145,13 @@ final class Attempt {
   }
 
   private List<Answer> run(Connection connection) throws SQLException {
-    if (isLean) {
-      Lean.of(connection)
-          .begin(
-              manner != Manner.IN_ANY_ORDER
-                  || writes.stream().anyMatch(it -> it.getEventsCount() > 0));
-    }
     atomicity.requireBeforeWriting(connection);
+    if (isLean) {
+      boolean eventsMayFollow =
+          isIndependent && !atomicity.mayPassThroughSession()
+              || writes.stream().allMatch(it -> it.getEventsCount() == 0);
+      Lean.of(connection).begin(/* singly= */ manner != Manner.IN_ANY_ORDER || !eventsMayFollow);
+    }
     tokens.lookAhead(connection);
     List<StampTable.TokenTable> neverHadRows = stamps.holdFor(connection, writes);
     tokens.lock(connection);

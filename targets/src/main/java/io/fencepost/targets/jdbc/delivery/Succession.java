@@ -133,10 +133,11 @@ final class Succession {
       List<Write> together = new ArrayList<>();
       List<Write> singly = new ArrayList<>();
       for (Write write : round) {
+        boolean hasEvents = write.getEventsCount() > 0;
         boolean mayShare =
             rows.table().isPresent()
-                && sideEffects.allowSharingIfIndependent(
-                    /* withEvents= */ write.getEventsCount() > 0);
+                && !(hasEvents && Lean.of(connection).writesSingly())
+                && sideEffects.allowSharingIfIndependent(hasEvents);
         (mayShare && !isDeletion(write) ? together : singly).add(write);
       }
       tokens.advance(connection, passedAmong(round));

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import io.fencepost.targets.jdbc.FailureKind;
 import io.fencepost.targets.jdbc.KeyColumn;
 import io.fencepost.targets.jdbc.Layout;
 import io.fencepost.targets.jdbc.Lean;
@@ -41,6 +42,12 @@ public final class MariaDbRows implements TableSql {
   /** A column takes up to three. */
   private static final int MAX_VALUES = 65_535 / 3;
 
+  /** The server goes through a column's cases for each row. */
+  private static final int MAX_CASES = 16;
+
+  private static final Set<FailureKind> COMPLAINTS =
+      Set.of(FailureKind.REJECTION, FailureKind.OUTAGE);
+
   /** Neighbours in a batch that are written in the same time zone. */
   private record Stretch(String prefix, List<Row> rows) {}
 
@@ -52,6 +59,7 @@ public final class MariaDbRows implements TableSql {
   private final MariaDbTimestamps timestamps;
   private final boolean keyIsPrimary;
   private final String allSelected;
+  private final int rowsOfAnUpdate;
 
   private Set<String> unspellable = Set.of();
 
@@ -84,8 +92,12 @@ public final class MariaDbRows implements TableSql {
     boolean hasTimestamp = columns.stream().anyMatch(it -> it.encoding() == Encoding.TIMESTAMP);
     timestamps = hasTimestamp ? zone.get().get(0) : MariaDbTimestamps.NONE;
     allSelected = keyColumn.selected() + ", " + eachColumn(i -> columns.get(i).selected());
+    Lean lean = Lean.of(connection);
+    boolean mayShare = lean.isOn() && !lean.writesSingly() && keyIsPrimary;
+    rowsOfAnUpdate =
+        mayShare ? Math.max(1, Math.min(MAX_CASES, MAX_VALUES / (2 * columns.size() + 1))) : 1;
     hash =
-        Lean.of(connection).writesSingly()
+        lean.writesSingly()
             ? "SHA2(CONCAT(%s), 256)".formatted(eachColumn(i -> columns.get(i).quoted()))
             : "";
   }
@@ -257,29 +269,70 @@ public final class MariaDbRows implements TableSql {
   @Override
   public void update(List<Row> rows, Set<Integer> unchanged, MetCheck check) throws SQLException {
     for (Stretch stretch : stretchesOf(rows)) {
-      for (Row row : stretch.rows()) {
-        String asLocked = hashes.remove(row.key());
-        String sql =
-            texts.computeIfAbsent(
-                List.of(stretch.prefix(), unchanged, asLocked == null),
-                unused ->
-                    stretch.prefix()
-                        + updateSql(unchanged)
-                        + (asLocked == null ? "" : " AND " + hash + " = ?"));
-        List<@Nullable Object> parameters = parametersOf(row, unchanged);
-        if (asLocked != null) {
-          parameters.add(asLocked);
+      for (List<Row> some : Lists.partition(stretch.rows(), rowsOfAnUpdate)) {
+        for (List<Row> piece : Sql.pieces(some)) {
+          if (piece.size() == 1) {
+            updateOne(stretch.prefix(), piece.get(0), unchanged, check);
+          } else {
+            updateSeveral(stretch.prefix(), piece, unchanged, check);
+          }
         }
-        Step.CountCheck count =
-            met -> {
-              if (asLocked != null && met != 1) {
-                throw Lean.surprise();
-              }
-              check.check(met, 1);
-            };
-        Sql.queue(connection, Step.of(sql, parameters).under(FOR_UPDATES).counting(count));
       }
     }
+  }
+
+  /**
+   * The cases of one column get a common type, which may not suit each value. So a complaint is
+   * only a surprise, and the reading back shows any other harm.
+   */
+  private void updateSeveral(String prefix, List<Row> rows, Set<Integer> unchanged, MetCheck check)
+      throws RejectedValue {
+    List<Object> keys = rows.stream().map(row -> bound(row.key())).toList();
+    List<@Nullable Object> parameters = new ArrayList<>();
+    for (int column = 0; column < columns.size(); column++) {
+      for (int i = 0; i < rows.size() && !unchanged.contains(column); i++) {
+        parameters.add(keys.get(i));
+        parameters.addAll(
+            columns
+                .get(column)
+                .parametersOf(rows.get(i).values().get(column), timestamps.sessionZone()));
+      }
+    }
+    parameters.addAll(keys);
+    String sql =
+        texts.computeIfAbsent(
+            List.of(prefix, unchanged, rows.size()),
+            unused -> prefix + updateSql(unchanged, rows.size()));
+    Sql.queue(
+        connection,
+        Step.of(sql, parameters)
+            .under(FOR_UPDATES)
+            .counting(met -> check.check(met, rows.size()))
+            .failingAs(it -> COMPLAINTS.contains(MariaDb.kindOf(it)) ? Lean.surprise() : it));
+  }
+
+  private void updateOne(String prefix, Row row, Set<Integer> unchanged, MetCheck check)
+      throws RejectedValue {
+    String asLocked = hashes.remove(row.key());
+    String sql =
+        texts.computeIfAbsent(
+            List.of(prefix, unchanged, asLocked == null),
+            unused ->
+                prefix
+                    + updateSql(unchanged, 1)
+                    + (asLocked == null ? "" : " AND " + hash + " = ?"));
+    List<@Nullable Object> parameters = parametersOf(row, unchanged);
+    if (asLocked != null) {
+      parameters.add(asLocked);
+    }
+    Step.CountCheck count =
+        met -> {
+          if (asLocked != null && met != 1) {
+            throw Lean.surprise();
+          }
+          check.check(met, 1);
+        };
+    Sql.queue(connection, Step.of(sql, parameters).under(FOR_UPDATES).counting(count));
   }
 
   @Override
@@ -308,7 +361,10 @@ public final class MariaDbRows implements TableSql {
   @Override
   public List<String> statements() {
     return List.of(
-        selectSql(allSelected, layout.table(), 1), insertSql(1), updateSql(Set.of()), deleteSql());
+        selectSql(allSelected, layout.table(), 1),
+        insertSql(1),
+        updateSql(Set.of(), 1),
+        deleteSql());
   }
 
   /** See {@link Dialect#alignDeleted}. */
@@ -469,15 +525,24 @@ public final class MariaDbRows implements TableSql {
   }
 
   /** A column that is set to itself is safe from ON UPDATE. */
-  private String updateSql(Set<Integer> unchanged) {
+  private String updateSql(Set<Integer> unchanged, int rows) {
     String changes =
         eachColumn(
             i -> {
               MariaDbColumn column = columns.get(i);
-              String value = unchanged.contains(i) ? column.name() : column.placeholder();
-              return column.name() + " = " + value;
+              String given =
+                  rows == 1
+                      ? column.placeholder()
+                      : "CASE "
+                          + layout.key()
+                          + (" WHEN ? THEN " + column.placeholder()).repeat(rows)
+                          + " END";
+              return column.name() + " = " + (unchanged.contains(i) ? column.name() : given);
             });
-    return "UPDATE %s SET %s WHERE %s = ?".formatted(layout.table(), changes, layout.key());
+    return rows == 1
+        ? "UPDATE %s SET %s WHERE %s = ?".formatted(layout.table(), changes, layout.key())
+        : "UPDATE %s FORCE INDEX (PRIMARY) SET %s WHERE %s IN (%s)"
+            .formatted(layout.table(), changes, layout.key(), Sql.repeat("?", rows));
   }
 
   private String deleteSql() {
