@@ -45,6 +45,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -203,6 +204,7 @@ public final class JdbcTarget implements StampedTarget {
       return backlogPlaces.inTurn(writes.size(), () -> deliver(writes, mayLead));
     }
     if (Lanes.maySuit(deliveries, writes)) {
+      renewTiesAhead();
       Lanes lanes =
           new Lanes(
               deliveries,
@@ -216,6 +218,14 @@ public final class JdbcTarget implements StampedTarget {
     return Restores.lockGaps(dialect, strategy, writes)
         ? deliverInTurn(writes, mayLead)
         : deliver(writes, mayLead);
+  }
+
+  /** An ordered database has one batch under way, so all its updates would wait for the search. */
+  @SuppressWarnings("FutureReturnValueIgnored") // If it fails, the batch that needs them searches.
+  private void renewTiesAhead() {
+    if (deliveries.ties().claimRenewal()) {
+      calls.submit(connection -> deliveries.ties().renew(connection, Map.of()));
+    }
   }
 
   /** It waits for the one before it, but no longer than one call may take. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,9 @@ public final class KnownTies {
   /** True conflicts keep coming, and must not have the catalogue searched each time. */
   private static final long TRUSTED_NANOS = 1_000_000_000L;
 
-  private record Known(Ties ties, long sinceNanos) {}
+  private static final long RENEWED_AHEAD_NANOS = 1_500_000_000L;
+
+  private record Known(Ties ties, long sinceNanos, AtomicBoolean isClaimed) {}
 
   private final Dialect dialect;
   private final KeyCatalogue catalogue;
@@ -74,6 +77,14 @@ public final class KnownTies {
     return get(connection);
   }
 
+  /** Whether they are about to lapse. It says so once, to whoever is to {@link #renew} them. */
+  public boolean claimRenewal() {
+    Known last = known;
+    return last != null
+        && System.nanoTime() - last.sinceNanos > VALID_NANOS - RENEWED_AHEAD_NANOS
+        && last.isClaimed.compareAndSet(false, true);
+  }
+
   /** It is called between transactions, and leaves none open. */
   Ties get(Connection connection) throws SQLException {
     Known last = known;
@@ -90,7 +101,7 @@ public final class KnownTies {
   public Ties renew(Connection connection, Map<Name, String> unforeseen) throws SQLException {
     Ties ties = search(connection, unforeseen);
     connection.rollback();
-    known = new Known(ties, System.nanoTime());
+    known = new Known(ties, System.nanoTime(), new AtomicBoolean());
     whyOrdered = ties.why();
     return ties;
   }
