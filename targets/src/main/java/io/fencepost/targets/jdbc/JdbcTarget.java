@@ -203,17 +203,17 @@ public final class JdbcTarget implements StampedTarget {
     if (writes.get(0).getCanWait()) {
       return backlogPlaces.inTurn(writes.size(), () -> deliver(writes, mayLead));
     }
-    if (Lanes.maySuit(deliveries, writes)) {
+    if (Lanes.maySuit(writes, deliveries::isTroubled)) {
       renewTiesAhead();
       Lanes lanes =
           new Lanes(
-              deliveries,
               writes,
               backlogPlaces.size(),
+              deliveries::isTroubled,
               (some, role) -> deliver(some, mayLead, role));
       return calls
           .submit(connection -> deliveries.ties().forBatch(connection, writes.size()))
-          .thenCompose(lanes::run);
+          .thenCompose(ties -> lanes.run(ties, deliveries.ties().tyingFields(ties)));
     }
     return Restores.lockGaps(dialect, strategy, writes)
         ? deliverInTurn(writes, mayLead)

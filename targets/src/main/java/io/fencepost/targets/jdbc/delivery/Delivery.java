@@ -118,6 +118,13 @@ public final class Delivery {
       KnownTies ties,
       UnansweredWrites unanswered,
       Function<Throwable, String> words) {
+    /**
+     * A transaction with this write would have to be halved again and again to find it once more.
+     */
+    public boolean isTroubled(Write write) {
+      return lockWaits.wasLocked(write) || suspects.isSuspect(write);
+    }
+
     Attempt attempt(
         List<Write> writes, RepeatGuard repeats, Attempt.Manner manner, boolean isRehearsal) {
       Atomicity commits = isRehearsal ? new Rehearsal(atomicity) : atomicity;

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,7 @@ public final class Lanes {
     CompletableFuture<List<Answer>> deliver(List<Write> writes, Role role);
   }
 
-  private final Delivery.Shared shared;
+  private final Predicate<Write> isTroubled;
   private final List<Write> batch;
   private final int mostLanes;
   private final Deliverer deliverer;
@@ -78,25 +79,23 @@ public final class Lanes {
   private boolean isUntied;
   private int ended;
 
-  public Lanes(Delivery.Shared shared, List<Write> batch, int mostLanes, Deliverer deliverer) {
+  public Lanes(List<Write> batch, int mostLanes, Predicate<Write> isTroubled, Deliverer deliverer) {
     this.mostLanes = mostLanes;
-    this.shared = shared;
+    this.isTroubled = isTroubled;
     this.batch = batch;
     this.deliverer = deliverer;
     answers = new ArrayList<>(Collections.nCopies(batch.size(), Answer.getDefaultInstance()));
   }
 
   /** It takes no connection, and no time to speak of. */
-  public static boolean maySuit(Delivery.Shared shared, List<Write> batch) {
+  public static boolean maySuit(List<Write> batch, Predicate<Write> isTroubled) {
     return batch.get(0).getOutOfTurn()
         || batch.get(0).getCommittedUs() != 0
-            && (batch.size() >= WRITES_WORTH_LANES
-                || batch.stream().anyMatch(write -> isTroubled(shared, write)));
+            && (batch.size() >= WRITES_WORTH_LANES || batch.stream().anyMatch(isTroubled));
   }
 
-  public CompletableFuture<List<Answer>> run(Ties ties) {
-    Optional<TyingFields> tying = shared.ties().tyingFields(ties).filter(it -> ties.needOrder());
-    if (tying.isEmpty()) {
+  public CompletableFuture<List<Answer>> run(Ties ties, Optional<TyingFields> tying) {
+    if (tying.isEmpty() || !ties.needOrder()) {
       return deliverer.deliver(batch, Role.ALONE);
     }
     Lane lane = new Lane(ties, tying.get());
@@ -122,20 +121,13 @@ public final class Lanes {
     return CompletableFuture.allOf(lanes.toArray(CompletableFuture[]::new));
   }
 
-  /** A lane would have to be halved again and again to find it once more. */
-  private static boolean isTroubled(Delivery.Shared shared, Write write) {
-    return shared.lockWaits().wasLocked(write) || shared.suspects().isSuspect(write);
-  }
-
   /** The writes that may prove to be untied, with all of their entities' earlier ones. */
   private List<Integer> hopefulBy(TyingFields tying) {
     Set<String> left = new HashSet<>();
     List<Integer> places = new ArrayList<>();
     for (int place = 0; place < batch.size(); place++) {
       Write write = batch.get(place);
-      if (write.getOnlyRehearsed()
-          || tying.tiesWhateverTheRow(write)
-          || isTroubled(shared, write)) {
+      if (write.getOnlyRehearsed() || tying.tiesWhateverTheRow(write) || isTroubled.test(write)) {
         left.add(write.getEntity());
       } else if (!left.contains(write.getEntity())) {
         places.add(place);
@@ -184,9 +176,10 @@ public final class Lanes {
         continue;
       }
       left.add(entity);
-      if (hasVerdict(answer)) {
+      if (!answer.getWaits()) {
         tried.add(entity);
-      } else {
+      }
+      if (!hasVerdict(answer)) {
         answers.set(places.get(i), answer);
         hasUnreached |= !answer.getWaits();
       }
@@ -221,7 +214,7 @@ public final class Lanes {
     List<Integer> inOrder = rest.stream().filter(place -> !later.contains(place)).toList();
     CompletableFuture<List<Answer>> pass =
         deliverer.deliver(writesAt(inOrder), new Role(Optional.empty(), othersPass));
-    if (!hasAny && followers.isEmpty()) {
+    if (!hasAny && followers.isEmpty() && tried.isEmpty()) {
       return pass;
     }
     return (hasAny
