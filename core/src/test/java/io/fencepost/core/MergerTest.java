@@ -118,6 +118,26 @@ final class MergerTest {
     assertThat(wards.table.places.get(patient)).hasSizeBetween(100, 500);
   }
 
+  @Test
+  void slowBatchesOutOfTurnDoNotKeepTheOrderFromATiedUpdate() {
+    Wards wards = calm(1, 3);
+    wards.run("before", 100);
+    wards.awaitAllDelivered(10_000);
+    wards.table.down = true;
+    IntStream.range(0, 100).forEach(clerk -> wards.visit("v" + clerk + "/", 100, 300));
+    wards.awaitClerks();
+    wards.move("admitted", BED + "free");
+    wards.world.pass(3_000);
+    wards.table.leastMillis = 600;
+    wards.table.down = false;
+    for (int i = 0; i < 1_000 && !wards.table.places.containsKey("admitted"); i++) {
+      IntStream.range(0, 5)
+          .forEach(n -> wards.visit("v" + wards.world.random.nextInt(100) + "/", 100, 1));
+      wards.world.pass(10);
+    }
+    assertThat(wards.table.places.containsKey("admitted")).isTrue();
+  }
+
   /** For twelve seconds, each of some patients gets an update a second that is tied to nothing. */
   private static void assertThatVisitorsArriveWithinASecond(Wards wards) {
     for (int second = 0; second < 12; second++) {

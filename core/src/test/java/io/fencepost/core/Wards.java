@@ -52,6 +52,21 @@ final class Wards {
     step(ward, patients, steps);
   }
 
+  /** So many updates that are tied to nothing, each for one of so many visitors. */
+  void visit(String prefix, int visitors, int times) {
+    open++;
+    String visitor = prefix + world.random.nextInt(visitors);
+    move(
+        visitor,
+        NOWHERE,
+        () -> {
+          if (times > 1) {
+            visit(prefix, visitors, times - 1);
+          }
+          open--;
+        });
+  }
+
   void move(String patient, String place) {
     open++;
     move(patient, place, () -> open--);

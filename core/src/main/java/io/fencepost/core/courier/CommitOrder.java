@@ -41,6 +41,11 @@ final class CommitOrder implements Lender.Source {
   /** A merger asks again well within this time. */
   private static final long KEPT_READ_MILLIS = 200;
 
+  /**
+   * A loan waits no longer for a batch that is out of turn. The merger's call must not time out.
+   */
+  private static final long LONGEST_WAIT_MILLIS = 1_200;
+
   private static final int FURTHER_ENTITIES = 8;
   private static final int FURTHEST_STEP = 20_000;
 
@@ -63,6 +68,9 @@ final class CommitOrder implements Lender.Source {
     void beforeLending();
   }
 
+  /** A gathering that waits until that chain is back from the {@link FastLane}. */
+  private record Blocked(Chain by, long untilMillis, Runnable goOn) {}
+
   private final ApplyQueue queue;
   private final Chains chains;
   private final CatchUpRate pace;
@@ -83,6 +91,8 @@ final class CommitOrder implements Lender.Source {
   private long oldestMillis = Long.MAX_VALUE;
 
   private long wantsToReadUntilMillis;
+  private boolean gathering;
+  private @Nullable Blocked blocked;
 
   CommitOrder(
       ApplyQueue queue,
@@ -128,6 +138,11 @@ final class CommitOrder implements Lender.Source {
     return times.log().queueTimeMillis() < wantsToReadUntilMillis;
   }
 
+  /** Meanwhile no batch may go out of turn, since it could take the very chains that are wanted. */
+  boolean isGathering() {
+    return gathering;
+  }
+
   /** Returns how many of the batch's updates have been confirmed. */
   int strikeConfirmed(Batch batch) {
     int count = 0;
@@ -157,6 +172,13 @@ final class CommitOrder implements Lender.Source {
   @Override
   public void tick() {
     indexKeeper.advance();
+    Blocked wait = blocked;
+    if (wait != null && (!wait.by.inFlight || times.log().queueTimeMillis() >= wait.untilMillis)) {
+      if (mayRead()) {
+        blocked = null;
+        wait.goOn.run();
+      }
+    }
     if (needed && agenda == null && owner.mayLend() && !chains.isFetching()) {
       oldestMillis = queue.oldestMillis().orElse(Long.MAX_VALUE);
       agenda = new Agenda(queue, fetchers, indexKeeper::isReady);
@@ -173,15 +195,51 @@ final class CommitOrder implements Lender.Source {
       return false;
     }
     owner.beforeLending();
+    heedReleases(current);
+    return mayRead() && current.prepare();
+  }
+
+  private boolean mayRead() {
     wantsToReadUntilMillis =
         chains.isFetching() ? times.log().queueTimeMillis() + KEPT_READ_MILLIS : 0;
-    heedReleases(current);
-    return !chains.isFetching() && current.prepare();
+    return !chains.isFetching();
   }
 
   @Override
   public void gather(Loan loan, int most, Runnable gathered) {
+    gathering = true;
+    Runnable done =
+        () -> {
+          gathering = false;
+          gathered.run();
+        };
     List<QueueStep> steps = nextSteps(most, /* takesUpLine= */ true);
+    Chain out = firstInFlight(steps.subList(0, fitting(steps, most, loan)));
+    if (out == null) {
+      gather(loan, steps, most, done);
+      return;
+    }
+    // It then takes a whole batch's worth, so that the order gets on as fast as the fast lane.
+    int whole = Batch.MAX_ENTRIES;
+    requireNonNull(agenda).keepAhead(loan.items.size() + 2 * whole);
+    blocked =
+        new Blocked(
+            out,
+            times.log().queueTimeMillis() + LONGEST_WAIT_MILLIS,
+            () -> gather(loan, nextSteps(whole, /* takesUpLine= */ true), whole, done));
+  }
+
+  private @Nullable Chain firstInFlight(List<QueueStep> steps) {
+    for (QueueStep step : steps) {
+      Chain chain = chains.inHand(step.entity());
+      if (chain != null && chain.inFlight) {
+        return chain;
+      }
+    }
+    return null;
+  }
+
+  private void gather(Loan loan, List<QueueStep> steps, int most, Runnable gathered) {
     oldestMillis = steps.isEmpty() ? Long.MAX_VALUE : steps.get(0).timeMillis();
     requireNonNull(agenda).keepAhead(loan.items.size() + 2 * most);
     List<Fetch.Found> lacking = lackingFor(steps.subList(0, fitting(steps, most, loan)));
@@ -341,12 +399,7 @@ final class CommitOrder implements Lender.Source {
     for (QueueStep step : steps) {
       chains.adopt(step.entity());
       Chain chain = requireNonNull(chains.inHand(step.entity()));
-      if (chain.inFlight) {
-        chain.turnToken =
-            Math.max(
-                chain.turnToken,
-                step.token()); // Or one batch out of turn after another would have it.
-      } else if (chain.behind && lastRead(chain) < step.token()) {
+      if (!chain.inFlight && chain.behind && lastRead(chain) < step.token()) {
         lacking
             .computeIfAbsent(
                 chain, it -> new Fetch.Found(it.entity, lastRead(it), Integer.MAX_VALUE))

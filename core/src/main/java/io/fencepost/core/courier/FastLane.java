@@ -37,7 +37,7 @@ final class FastLane {
   }
 
   boolean maySend(long nowNanos) {
-    return open && nowNanos >= Math.max(restsUntilNanos, closedUntilNanos);
+    return open && !order.isGathering() && nowNanos >= Math.max(restsUntilNanos, closedUntilNanos);
   }
 
   /** One that merely waits for its turn is not offered again, and so is no reason to rest. */

@@ -9,8 +9,8 @@ import com.google.common.primitives.Ints;
 final class MergerPace {
   private static final int LEAST_WRITES = 2 * Batch.MAX_ENTRIES;
   private static final int MOST_WRITES = 8 * Batch.MAX_ENTRIES;
-  private static final long QUICK_NANOS = 250_000_000;
-  private static final long SLOW_NANOS = 1_000_000_000;
+  private static final long QUICK_NANOS = 600_000_000;
+  private static final long SLOW_NANOS = 1_500_000_000;
 
   /** Half of such a batch is still worth its transactions. */
   private static final int PLENTY_OF_WRITES = 1_000;
