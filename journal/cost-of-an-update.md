@@ -9,7 +9,7 @@ The target was 160. **It is missed.**
 
 *Full size* is the traffic of `peak-short.json` on a virtual machine of 32 cores (AMD EPYC, Java 17, a heap of 4 GB), from its 15th second on, without the compilers' time. Variants that need no restart took turns of 4 s within one run.
 *One shard* is a driver that runs a leader and a follower on real record files, with no network or log. Two copies of it ran side by side. Its figures are about half of those at full size, where the caches are colder.
-The scripts, the driver and all switches are on the branch `experiment/cost-of-an-update`, under `lab/speed`.
+The scripts, the driver and all switches are in the commit `cf97c99a`, under `lab/speed`.
 
 ## Where the time goes
 
@@ -44,9 +44,10 @@ Much of that is the first touch of an object, or of a slot of the index, that ha
 | Ordinary JSON passes without a parser | one shard | the leader 24.6 to 22.5 µs, and 3 KB less | yes |
 | The writer indexes its rows after each step | one shard | 0.3 µs at most | no |
 | Another instruction to prefetch new objects | one shard | within the noise | no |
-| Inlining of 150 and 1,000 bytes | one shard | 5% | see below |
+| Inlining of 150 and 1,000 bytes | one shard; full size | 5%; the compilers took 14 µs for an update after 15 s, against 7 to 12 | no, since it lengthens [the cold start](cold-start.md) |
 | The JVM's usual inlining | one shard; full size | 15%; but the compilers still took six cores after 15 s, and 16,000 updates of the cold start failed | no |
-| The parallel collector | one shard | the leader 29.3 to 22.0 µs | see below |
+| G1 with a large young space | one shard | none: the leader 24.9 to 26.8 µs | no |
+| The parallel collector | one shard | the leader 29.3 to 22.0 µs in one pair, but only 1 µs below G1 in another | no |
 
 We had guessed that the loops' small turns were the largest cost, at about 65 µs. Resting showed them to be 11.
 
