@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Cluster {
   final World world;
   final Settings settings;
+  final KeptModel kept;
 
   /** Null if a model stands in for the production Raft. */
   final @Nullable RealLogs realLogs;
@@ -37,6 +38,7 @@ final class Cluster {
     realLogs = onRaft ? new RealLogs(world) : null;
     this.world = world;
     this.settings = settings;
+    kept = new KeptModel(world);
     for (String name : databaseNames) {
       databases.add(new DatabaseModel(world, databases.size() + 1, name));
     }

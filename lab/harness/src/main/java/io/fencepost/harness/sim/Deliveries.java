@@ -59,6 +59,7 @@ final class Deliveries {
   private final Map<Name, Due> byName = new HashMap<>();
   private final List<Due> inLogOrder = new ArrayList<>();
   private int firstUnapplied;
+  private boolean wasRewound;
 
   Deliveries(String database) {
     this.database = database;
@@ -97,6 +98,7 @@ final class Deliveries {
         write.toBuilder()
             .clearCouldBeOrdered()
             .clearMayBeRepeat()
+            .clearMayRunAgain()
             .clearAlsoRestores()
             .clearDecision()
             .clearCanWait()
@@ -124,6 +126,7 @@ final class Deliveries {
     requireCause("decision", write, write.getDecision() == bringsDecision);
     requireCause("also_restores", write, !write.getAlsoRestores() || mayRestore);
     requireCause("may_be_repeat", write, write.getMayBeRepeat() == (due.reign() < reign));
+    requireCause("may_run_again", write, !write.getMayRunAgain() || wasRewound);
     requireCause("fence_went_back", write, !write.getFenceWentBack());
   }
 
@@ -147,6 +150,10 @@ final class Deliveries {
   private boolean hasValueOfDecision(Write write) {
     Due decision = dueFor(write.toBuilder().setToken(dueFor(write).chain().decision).build());
     return write.getValue().equals(decision.write().getValue());
+  }
+
+  void rewound() {
+    wasRewound = true;
   }
 
   void decided(String entity, long token) {

@@ -229,7 +229,10 @@ final class Node {
     replayed = 0;
     storage.replaceWith(new MemoryStorage());
     shard = newShard();
-    snapshot = dropsSnapshot ? null : snapshot;
+    if (dropsSnapshot) {
+      snapshot = null;
+      group.cluster.kept.lostDisk(this);
+    }
     restoreOwn();
   }
 
@@ -276,7 +279,11 @@ final class Node {
             () -> DISK_BUDGET_BYTES);
     List<Database> databases =
         group.cluster.databases.stream().map(DatabaseModel::listing).toList();
-    Shard made = new Shard(ALL_KEYS, databases, group.settings, ports);
+    Ports all =
+        ports
+            .beside(new Neighbours(group.cluster, this, ports.otherShards()))
+            .keeping(group.cluster.kept.portOf(this));
+    Shard made = new Shard(ALL_KEYS, databases, group.settings, all);
     made.keepMarks(new Marking(marks(), () -> group.log.historyOf(this), ceiling -> 0));
     return made;
   }

@@ -341,6 +341,9 @@ final class Truth {
       world.saw(Sighting.valueOf("PARKED_" + chain.getReason()));
       database.rejections.parked(chain);
     }
+    if (progress.getRewind().hasEnd()) {
+      database.expected.rewound();
+    }
     if (progress.hasAlarm()) {
       Rule.PARKING.require(
           database.gaveCauseFor(progress.getAlarm()),

@@ -1,0 +1,96 @@
+package io.fencepost.harness.sim;
+
+import io.fencepost.core.port.KeptUpdates;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeptBlock;
+import io.fencepost.protocol.KeptEntries;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The confirmed updates that the replicas keep. They go with a replica's disk, and never expire. */
+final class KeptModel {
+  private record Copies(KeptEntries entries, List<Node> holders) {
+    boolean canBeRead() {
+      return holders.stream().anyMatch(Node::isUp);
+    }
+  }
+
+  /** Only a run with rewinds needs them. */
+  boolean isOn;
+
+  /** The share of the blocks that a replica has no room for. */
+  double gaps;
+
+  private final World world;
+  private final Map<KeptBlock, Copies> blocks = new LinkedHashMap<>();
+
+  KeptModel(World world) {
+    this.world = world;
+  }
+
+  void lostDisk(Node node) {
+    blocks.values().forEach(copies -> copies.holders().removeIf(node::equals));
+  }
+
+  KeptUpdates portOf(Node node) {
+    return new KeptUpdates() {
+      @Override
+      public boolean hasRoom() {
+        return isOn && !world.chance(gaps);
+      }
+
+      @Override
+      public void keep(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {
+        KeptEntries own = entries.get();
+        Copies copies = blocks.computeIfAbsent(block, first -> new Copies(own, new ArrayList<>()));
+        Rule.SAME_STATE.require(
+            own.getEntriesCount() == block.getCount() && own.equals(copies.entries()),
+            "%s keeps other updates than it has trimmed",
+            node);
+        copies.holders().add(node);
+      }
+
+      @Override
+      public void list(int database, HashRange range, long sinceMillis, Consumer<Listing> listed) {
+        Listing listing = listingOf(database, range);
+        node.later(world.delay(5 * World.MILLISECOND), () -> listed.accept(listing));
+      }
+
+      @Override
+      public void read(List<Listed> wanted, Consumer<List<KeptEntries>> read) {
+        List<KeptEntries> found = wanted.stream().map(it -> entriesOf(it.block())).toList();
+        node.later(world.delay(5 * World.MILLISECOND), () -> read.accept(found));
+      }
+    };
+  }
+
+  private KeptUpdates.Listing listingOf(int database, HashRange range) {
+    List<KeptUpdates.Listed> listed = new ArrayList<>();
+    List<String> silent = new ArrayList<>();
+    blocks.forEach(
+        (block, copies) -> {
+          if (block.getDatabase() != database
+              || block.getRange().getUntil() <= range.getFrom()
+              || range.getUntil() <= block.getRange().getFrom()) {
+            return;
+          }
+          if (copies.canBeRead()) {
+            listed.add(new KeptUpdates.Listed(block, List.of()));
+          } else {
+            copies.holders().forEach(holder -> silent.add(holder.toString()));
+          }
+        });
+    return new KeptUpdates.Listing(listed, silent);
+  }
+
+  private KeptEntries entriesOf(KeptBlock block) {
+    Copies copies = blocks.get(block);
+    return copies != null && copies.canBeRead()
+        ? copies.entries()
+        : KeptEntries.getDefaultInstance();
+  }
+}
