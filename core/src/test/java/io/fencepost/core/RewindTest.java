@@ -285,7 +285,10 @@ class RewindTest {
     deliver("w", 30);
     fence.run();
     wards.world.pass(8_000);
-    assertThat(reports()).anyMatch(QueueReport::hasAlarm).noneMatch(QueueReport::hasRewind);
+    assertThat(reports())
+        .as("after an unproven loss")
+        .anyMatch(QueueReport::hasAlarm)
+        .noneMatch(QueueReport::hasRewind);
 
     failOver(() -> {});
     wards.world.pass(8_000);

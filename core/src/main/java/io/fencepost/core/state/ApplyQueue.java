@@ -16,8 +16,6 @@ import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
-import io.fencepost.protocol.Rewind;
-import io.fencepost.protocol.RewindStep;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.StoredQueueEntry;
 import io.fencepost.protocol.Write;
@@ -93,7 +91,7 @@ public final class ApplyQueue {
     fenceMade = image.getFenceMade();
     catchUpCap = image.getCatchUpCap();
     trims = new Trims(this, image);
-    rewinds = new Rewinds(image);
+    rewinds = new Rewinds(this, image);
     if (image.hasShedding()) {
       backlog.keepOnly(image.getShedding().getKept());
       shedTo = image.getShedding().getTo();
@@ -407,33 +405,8 @@ public final class ApplyQueue {
     }
   }
 
-  /**
-   * After the rest of its record.
-   *
-   * @param tokenCeiling no queued update has a higher token, and those of the next reign will
-   */
-  void replay(RewindStep step, long tokenCeiling) {
-    if (step.hasBegin()) {
-      boolean wentBackBefore = witnesses.alarm().isPresent() && rewinds.epoch().isEmpty();
-      rewinds.begin(step.getBegin(), paused || wentBackBefore);
-    } else if (rewinds.accepts(step)) {
-      step.getRequeuedList().forEach(this::requeue);
-      rewinds.advance(step);
-      if (step.hasEnd() && rewinds.latest().getRequeued() > 0) {
-        // An update that went out of turn is younger than some in the line, which must come last.
-        line.between(0, line.end()).forEach(this::shelve);
-        line.closeUp();
-      }
-      if (step.getEnd() == Rewind.Stage.COMPLETE || step.getEnd() == Rewind.Stage.INCOMPLETE) {
-        goOnAfterRewind(tokenCeiling);
-      }
-      if (step.getEnd() == Rewind.Stage.COMPLETE) {
-        witnesses.dropAlarm();
-      }
-    }
-  }
-
-  private void requeue(StoredQueueEntry stored) {
+  /** It is older than all else of its entity, which goes on from there. */
+  void requeue(StoredQueueEntry stored) {
     if (!backlog.holds(stored.getEntity(), stored.getToken())) {
       addToBacklog(
           QueueEntry.from(QueueEntry.SHELVED, stored.getEntity(), stored.getToken(), stored));
@@ -441,16 +414,9 @@ public final class ApplyQueue {
     }
   }
 
-  /** Whatever an earlier offer of a queued update has done has gone back with its token. */
-  private void goOnAfterRewind(long tokenCeiling) {
-    earlierOffers.replay(
-        QueueControl.newBuilder().setDataWentBack(true).setQueuedThrough(tokenCeiling).build());
-    for (ParkedChain chain : backlog.parkedChains(Integer.MAX_VALUE)) {
-      if (chain.getReason() == ParkedChain.Reason.DATABASE_BEHIND
-          || chain.getReason() == ParkedChain.Reason.UNDECIDED) {
-        unpark(chain.getEntity());
-      }
-    }
+  void shelveAll() {
+    line.between(0, line.end()).forEach(this::shelve);
+    line.closeUp();
   }
 
   void replay(QueueControl control) {
@@ -631,7 +597,7 @@ public final class ApplyQueue {
     backlog.park(chain);
   }
 
-  private void unpark(String entity) {
+  void unpark(String entity) {
     unparkings++;
     if (isParked(entity)) {
       backlog.unpark(entity);

@@ -2,6 +2,7 @@ package io.fencepost.core.state;
 
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Loss;
+import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
@@ -18,13 +19,16 @@ public final class Rewinds {
   private static final int IDS_REMEMBERED = 16;
   private static final long JUST_BEFORE_MILLIS = 10 * 60_000;
 
+  private final ApplyQueue queue;
+
   /** Other shards may still tell of these, which must not begin them again. */
   private final ArrayDeque<Long> ids;
 
   private Rewind latest;
   private ServerEpoch epoch;
 
-  Rewinds(QueueImage image) {
+  Rewinds(ApplyQueue queue, QueueImage image) {
+    this.queue = queue;
     ids = new ArrayDeque<>(image.getRewindIdsList());
     latest = image.getRewind();
     epoch = image.getEpoch();
@@ -81,9 +85,27 @@ public final class Rewinds {
   }
 
   /**
-   * @param isInDoubt whether the database is paused, or was known to have gone back
+   * After the rest of its record. A step of a rewind that another has overtaken does nothing.
+   *
+   * @param tokenCeiling no queued update has a higher token, and those of the next reign will
    */
-  void begin(Rewind next, boolean isInDoubt) {
+  void replay(RewindStep step, long tokenCeiling) {
+    if (step.hasBegin()) {
+      begin(step.getBegin());
+    } else if (isUnderWay() && step.getId() == latest.getId()) {
+      step.getRequeuedList().forEach(queue::requeue);
+      Rewind.Builder next = latest.toBuilder();
+      if (step.hasSurveyed()) {
+        next.setStage(Stage.REQUEUING).setLack(step.getSurveyed());
+      }
+      latest = next.setRequeued(latest.getRequeued() + step.getRequeuedCount()).build();
+      if (step.hasEnd()) {
+        end(step.getEnd(), tokenCeiling);
+      }
+    }
+  }
+
+  private void begin(Rewind next) {
     if (hasBegun(next.getId())) {
       return;
     }
@@ -91,6 +113,8 @@ public final class Rewinds {
     if (ids.size() > IDS_REMEMBERED) {
       ids.removeFirst();
     }
+    boolean wentBackBefore = queue.witnesses().alarm().isPresent() && epoch().isEmpty();
+    boolean isInDoubt = queue.isPausedByOperator() || wentBackBefore;
     // A fail-over in the middle of a rewind takes back neither an operator's word nor a verdict.
     boolean unasked = next.getUnasked() && (!isUnderWay() || latest.getUnasked());
     latest =
@@ -117,23 +141,32 @@ public final class Rewinds {
     return oldestMillis == 0 ? reached : Math.min(reached, oldestMillis);
   }
 
-  /** Whether the step is of the rewind that is under way. Another may have overtaken it. */
-  boolean accepts(RewindStep step) {
-    return isUnderWay() && step.getId() == latest.getId();
+  private void end(Stage stage, long tokenCeiling) {
+    latest = latest.toBuilder().setStage(stage).build();
+    if (latest.getRequeued() > 0) {
+      // An update that went out of turn is younger than some in the line, which must come last.
+      queue.shelveAll();
+    }
+    if (stage == Stage.COMPLETE) {
+      queue.witnesses().dropAlarm();
+    } else {
+      forgetEpoch();
+    }
+    if (stage == Stage.COMPLETE || stage == Stage.INCOMPLETE) {
+      goOnAsAfterRestore(tokenCeiling);
+    }
   }
 
-  void advance(RewindStep step) {
-    Rewind.Builder next = latest.toBuilder();
-    if (step.hasSurveyed()) {
-      next.setStage(Stage.REQUEUING).setLack(step.getSurveyed());
-    }
-    if (step.hasEnd()) {
-      next.setStage(step.getEnd());
-      if (step.getEnd() != Stage.COMPLETE) {
-        forgetEpoch();
+  /** Whatever an earlier offer of a queued update has done has gone back with its token. */
+  private void goOnAsAfterRestore(long tokenCeiling) {
+    QueueControl.Builder word = QueueControl.newBuilder().setDataWentBack(true);
+    queue.earlierOffers().replay(word.setQueuedThrough(tokenCeiling).build());
+    for (ParkedChain chain : queue.backlog().parkedChains(Integer.MAX_VALUE)) {
+      if (chain.getReason() == ParkedChain.Reason.DATABASE_BEHIND
+          || chain.getReason() == ParkedChain.Reason.UNDECIDED) {
+        queue.unpark(chain.getEntity());
       }
     }
-    latest = next.setRequeued(latest.getRequeued() + step.getRequeuedCount()).build();
   }
 
   void noteEpoch(ServerEpoch seen) {

@@ -231,7 +231,7 @@ public final class ShardState {
       queue.trims().keep(progress, range, wallMillis, kept);
       queue.replay(progress);
       if (progress.hasRewind()) {
-        queue.replay(progress.getRewind(), tokenCeiling);
+        queue.rewinds().replay(progress.getRewind(), tokenCeiling);
       }
     }
     entry.getControlsList().forEach(this::control);

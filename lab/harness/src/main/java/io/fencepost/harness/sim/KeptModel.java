@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The confirmed updates that the replicas keep. They go with a replica's disk, and never expire. */
+/**
+ * The confirmed updates that the replicas keep. They go with a replica's disk, and never expire.
+ */
 final class KeptModel {
   private record Copies(KeptEntries entries, List<Node> holders) {
     boolean canBeRead() {

@@ -35,7 +35,8 @@ record Neighbours(Cluster cluster, Node caller, OtherShards alone) implements Ot
             replied.accept(reply);
           }
         };
-    caller.later(CALL_MILLIS * World.MILLISECOND, () -> once.accept(MergeReply.getDefaultInstance()));
+    caller.later(
+        CALL_MILLIS * World.MILLISECOND, () -> once.accept(MergeReply.getDefaultInstance()));
     int life = caller.life();
     Consumer<MergeReply> back =
         reply -> {

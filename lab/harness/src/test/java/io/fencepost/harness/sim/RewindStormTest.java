@@ -77,7 +77,8 @@ class RewindStormTest {
           () -> {
             rewind(id);
             return reports().stream()
-                .allMatch(it -> it.getRewind().getId() == id && !Rewinds.isUnderWay(it.getRewind()));
+                .allMatch(
+                    it -> it.getRewind().getId() == id && !Rewinds.isUnderWay(it.getRewind()));
           });
       await(() -> reports().stream().allMatch(it -> it.getPending() == 0 || it.getParked() > 0));
 
@@ -92,7 +93,8 @@ class RewindStormTest {
 
     /** Without what the storm has done to the tokens. */
     private void backUp() {
-      backup = Maps.toMap(database.expected.entities(), it -> database.expected.appliedToken(it, 0));
+      backup =
+          Maps.toMap(database.expected.entities(), it -> database.expected.appliedToken(it, 0));
     }
 
     private void rewind(long id) {
