@@ -58,5 +58,6 @@ All on one crowded machine, with three nodes and real servers, so only the count
 
 ## What remains
 
+The rounds were [later made to overlap](merger-rounds.md), and the backlog [did get its index](backlog-by-time.md).
 [Locks](no-overtaking.md) and [clocks](commit-clock.md) could still lose the order, and were seen to later.
 Delivery stops while one leader cannot write its mark, or the database takes over two seconds for each. The merger could carry the marks.
