@@ -65,3 +65,8 @@ All six were virtual machines of 8 cores (AMD EPYC) and 32 GB, with 24 GB of fre
 We had guessed that the tail on one machine came from the shared disk, and would go on separate ones. It did not go, but these hosts were too busy to show what would be left on quiet ones.
 
 So the order of work is: stop moving shards between nodes that are all short of time, give each node less to compute and to write, and only then look at the waits between them.
+
+## The second question
+
+It too was written before its run. Since the first, three nodes have six shards, slow nodes stay a minority, background work takes only spare time, and confirmed updates are kept for ten minutes.
+**Is the full job now clean on machines of the same kind, and do the kept updates fit beside the records on a small disk?**

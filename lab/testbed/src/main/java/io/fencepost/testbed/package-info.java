@@ -1,0 +1,5 @@
+/**
+ * Private PostgreSQL and MariaDB servers, and certificates, for tests and benchmarks. Each call
+ * blocks its caller's thread.
+ */
+package io.fencepost.testbed;
