@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.protocol.QueueControl;
+import io.fencepost.protocol.QueueReport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,13 +100,7 @@ final class MergerTest {
     Wards wards = calm(1, 4);
     wards.run("before", 100);
     wards.awaitAllDelivered(10_000);
-    Shard ofVisitor = wards.world.leaderOf("visitor0");
-    String patient =
-        IntStream.range(0, 100)
-            .mapToObj(i -> "p" + i)
-            .filter(it -> !wards.world.leaderOf(it).equals(ofVisitor))
-            .findFirst()
-            .orElseThrow();
+    String patient = patientAwayFrom(wards.world.leaderOf("visitor0"), wards);
     wards.table.down = true;
     IntStream.range(0, 600).forEach(i -> wards.move(patient, BED + i));
     wards.world.pass(3_000);
@@ -136,6 +131,33 @@ final class MergerTest {
       wards.world.pass(10);
     }
     assertThat(wards.table.places.containsKey("admitted")).isTrue();
+  }
+
+  @Test
+  void aShardThatIsNeverAskedLearnsOfAnOutageIfItHasUpdates() {
+    Wards wards = calm(1, 4);
+    wards.run("before", 100);
+    wards.awaitAllDelivered(10_000);
+    wards.world.pass(1_000);
+    wards.world.cutOff.add(0L);
+    wards.table.down = true;
+    String patient = patientAwayFrom(wards.world.leaders().get(0), wards);
+    wards.move(patient, BED + 1);
+    wards.world.pass(4_000);
+
+    for (Shard shard : wards.world.leaders()) {
+      QueueReport.State state = shard.report().orElseThrow().getQueues(0).getState();
+      assertThat(state == QueueReport.State.DOWN)
+          .isEqualTo(shard.equals(wards.world.leaderOf(patient)));
+    }
+  }
+
+  private static String patientAwayFrom(Shard shard, Wards wards) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> "p" + i)
+        .filter(it -> !wards.world.leaderOf(it).equals(shard))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** For twelve seconds, each of some patients gets an update a second that is tied to nothing. */

@@ -295,7 +295,7 @@ final class CommitOrder implements Lender.Source {
     if (!outcome.getHeldUpBy().isEmpty()) {
       holders.noteHeld(outcome.getHeldEntitiesList());
     }
-    if (outcome.hasFailure() && (!batch.items.isEmpty() || oldestMillis != Long.MAX_VALUE)) {
+    if (outcome.hasFailure() && (!batch.items.isEmpty() || outcome.getKeepsRest() || anyWaits())) {
       owner.failed(batch, outcome.getFailure(), lentNanos);
     } else if (answers.stream().anyMatch(Merger::hasVerdict)) {
       owner.answered(batch, answers, lentNanos);
@@ -315,6 +315,13 @@ final class CommitOrder implements Lender.Source {
       chains.resumeListing();
       indexKeeper.advance();
     }
+  }
+
+  /** Only an answer ends an outage, so a shard that has nothing to deliver takes no note of one. */
+  private boolean anyWaits() {
+    return agenda == null
+        ? queue.count() > 0
+        : !agenda.isWhole() || !nextSteps(0, /* takesUpLine= */ false).isEmpty();
   }
 
   private void heedReleases(Agenda current) {

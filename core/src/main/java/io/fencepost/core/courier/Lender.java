@@ -193,7 +193,7 @@ final class Lender {
             lent.getWritesList(),
             () -> reply.accept(lent),
             why -> {
-              hear(LoanOutcome.newBuilder().setFailure(why).build());
+              hear(LoanOutcome.newBuilder().setKeepsRest(true).setFailure(why).build());
               reply.accept(UNAVAILABLE);
             });
   }
