@@ -51,6 +51,10 @@ Much of that is the first touch of an object, or of a slot of the index, that ha
 
 We had guessed that the loops' small turns were the largest cost, at about 65 µs. Resting showed them to be 11.
 
+**The parallel collector is the largest gain that was left.** An earlier run at full size went from 273 to 218 µs with it. Here, three shards took 237 and 239 µs with it, on a host that took four to seven cores.
+But its usual pause was then 17 to 22 ms, and its longest 76. Pauses grow with a queue, and a full collection may outlast the 0.4 s after which followers elect another leader.
+It can be the default only once the faults and the ten minutes have been run with it. Packing the log's index into arrays, and smaller memtables, would first shorten both kinds of pause.
+
 ## What was not built
 
 - **Records in memory, with a checkpoint.** A trial without any checkpoint had saved the writers' 27 µs. But a checkpoint must write each record that changed, and the keys are spread too widely for that to be less.
