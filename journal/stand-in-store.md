@@ -122,3 +122,21 @@ We had held that the benchmark's values do not compress. They are letters of six
 
 Each row is a single run on a machine that others were using. We did not measure what each setting
 does to a neighbour's syncs. The crash test uses SIGKILL, which leaves the page cache intact.
+
+## Sharing a process
+
+At the peak the stand-ins took about 100 µs for each update, which is a third of the nodes' own time. A profile of four stores at the peak's rate for each gave 46% to Java code from the quick compiler, 30% to RocksDB and 15% to the kernel.
+One quiet store never earns the optimizing compiler's work back, but many in one process do. So a benchmark now runs all stand-ins that no fault names in one process. A store also no longer searches its rows each time that it is asked for its stamp.
+
+The figures are cores for all 28 stores, in the two runs of [the full job](where-the-time-goes.md), where three processes shared them. The machines differed, and the busiest store got more batches in the second.
+
+| threads | a process each | shared |
+| --- | --- | --- |
+| network | 1.07 | 0.51 |
+| judging, with its reads | 2.04 | 1.88 |
+| writing and syncing | 1.55 | 1.33 |
+| reads and stamps | 0.21 | 0.06 |
+| flushes and compactions | 1.12 | 1.16 |
+
+**We had hoped for half, and got a sixth.** With 9 million entities, RocksDB's look-ups and compactions are most of the cost, and no compiler helps those. The next step would be tokens in memory beside a plain log, which is a new format.
+The load generator was left as it is. Its 90 µs are nearly all the Java client's own, 40% of them in the kernel, for three wake-ups and two exchanges.

@@ -70,3 +70,47 @@ So the order of work is: stop moving shards between nodes that are all short of 
 
 It too was written before its run. Since the first, three nodes have six shards, slow nodes stay a minority, background work takes only spare time, and confirmed updates are kept for ten minutes.
 **Is the full job now clean on machines of the same kind, and do the kept updates fit beside the records on a small disk?**
+
+## The second run: `e774209a`
+
+The method is the same, on six other machines whose round trip was 1 ms at best. **One load machine, which also held the busiest database, lost 3.9 of its 8 cores to its host,** and over 5 in the worst minutes. So the waits again compare with nothing.
+
+**It was not clean either.** Nothing was lost and no answer was wrong, but 90,124 updates failed, nearly all as `BUSY`. None of them came from the one load machine whose own figures were kept, which lost 1.0 cores.
+
+| | first run | second run | the limit, counted as above |
+| --- | --- | --- | --- |
+| an update, typical | 47 ms | 26 ms | 3.4 ms on these links |
+| an update, slowest 1% | 8,376 ms | 13,033 ms; 45 in the typical one of the 77 seconds in which no machine lost 3 cores | 4 ms |
+| the busiest database's lag, typical and slowest 1% | 148 and 1,465 ms | 303 and 2,269 ms | 1.4 ms |
+| the nodes' processor time for an update | 279 µs | 252 µs, of which 15 keep confirmed updates | 137 µs |
+| a node's writes to disk | 125 to 237 MB/s | 155 to 214 MB/s | 72 MB/s, and 36 for kept updates before compression |
+| the preload | 133 s | 119 s | 51 s |
+| changes of leader | about 350 | 8 | 0 |
+| collections that stopped all threads for lack of room | 13 | 0 | 0 |
+| a commit inside a node, p50 and p99 at most | 20 to 30, and 1,000 ms | 10, and 50 to 100 ms | 1.4 ms |
+| the stand-ins' processor time for an update | 150 µs | 123 µs | |
+
+| phase | half had finished | 90% | the last | of |
+| --- | --- | --- | --- | --- |
+| preload | 104 s | 119 s | 119 s, the robbed one; the first at 90 | the three load machines |
+| traffic, 600 s | | | 611 s | the same |
+| draining | | | 2 s more | 28 databases |
+| one database's slowest 1% | 360 ms | 964 | 2,269, the busiest, on the robbed machine | 28 databases |
+
+| cores of 8, over the ten minutes | a node | the robbed load machine | the other two |
+| --- | --- | --- | --- |
+| computing | 2.3 to 2.6 | 1.7 | 1.7 to 2.2 |
+| in the kernel | 2.0 to 2.2 | 1.4 | 1.8 to 2.2 |
+| idle while the disk worked | 0.2 | 0.1 | 0.1 |
+| idle, waiting | 2.4 to 2.6 | 0.9 | 2.9 to 3.2 |
+| taken by the host | 0.4 to 0.8 | 3.9 | 0.3 to 1.0 |
+| the node's loops: running; waiting for a core | 1.5 to 1.7; 1.0 to 1.1 | | |
+
+### Why the slowest were slowest, and what stands in the way
+
+- **The nodes no longer make a slow machine worse.** They kept their shards, and took 13,000 commits a second each in all but two half minutes.
+- **The last ones were last because of one slower machine.** Every failure lay in a second in which some machine lost 3 cores or more, and the failures rose and fell with that load machine's loss.
+  A starved caller is slow with its preview or its lock, so the busiest entities waited too: one node's locks had a p99.9 of up to 10 s, against 0.5 and 2 on the others. That is a guess from the histograms, and the hard case to build next.
+- **A loop still waits for a core two thirds as long as it runs,** beside 2.5 idle cores. On these machines that and the tunnel make a commit of 10 ms out of a sync of 0.5. No run here can tell the host's part in it from ours.
+- **Kept updates do not fit a disk of 24 GB.** They yield to the records, as they should, and the window shrank to about a second. Status said so.
+- **The processor time is 1.8 times the prototype's,** on a cluster that batches more than a quiet one would, because it is slower.
