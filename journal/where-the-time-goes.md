@@ -83,7 +83,7 @@ The method is the same, on six other machines whose round trip was 1 ms at best.
 | an update, slowest 1% | 8,376 ms | 13,033 ms; 45 in the typical one of the 77 seconds in which no machine lost 3 cores | 4 ms |
 | the busiest database's lag, typical and slowest 1% | 148 and 1,465 ms | 303 and 2,269 ms | 1.4 ms |
 | the nodes' processor time for an update | 279 µs | 252 µs, of which 15 keep confirmed updates | 137 µs |
-| a node's writes to disk | 125 to 237 MB/s | 155 to 214 MB/s | 72 MB/s, and 36 for kept updates before compression |
+| a node's writes to disk | 125 to 237 MB/s | 155 to 214 MB/s | 72 MB/s, and 36 for kept updates |
 | the preload | 133 s | 119 s | 51 s |
 | changes of leader | about 350 | 8 | 0 |
 | collections that stopped all threads for lack of room | 13 | 0 | 0 |
