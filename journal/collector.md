@@ -65,7 +65,7 @@ Its logs show why. It began each cycle with about 600 MB free, which the peak us
 
 It now begins once a quarter of the heap is left, which is 1.3 s of the peak at 4 GB. That makes about a sixth more cycles (calculated).
 We tried it on one shard's work without a network, in a heap of 1 GB, beside bursts of six busy processes on the same two cores. One of 46 cycles ran out of room before, and none of 49 afterwards.
-That is too few to prove the gain, and the ten minutes were not run again.
+That is too few to prove the gain. The next run of ten minutes on separate machines had no such stop, though much else had changed too.
 
 ## Tried in vain
 
