@@ -40,8 +40,11 @@ public final class Lanes {
   /** For fewer, a second transaction costs more than the first one saves. */
   private static final int WRITES_WORTH_LANES = 64;
 
-  /** What any transaction costs is about a fifth of what these cost. */
-  private static final int WRITES_OF_A_LANE = 200;
+  /** Any transaction costs about as much as a hundred writes. */
+  private static final int WRITES_OF_A_LANE = 250;
+
+  /** Each shard sends such batches, so they run side by side as it is. */
+  private static final int WRITES_OF_A_LANE_OUT_OF_TURN = 700;
 
   /** A key's refusal is not among them, since the update may pass in its turn. */
   private static final Set<Verdict> FINAL =
@@ -138,7 +141,8 @@ public final class Lanes {
 
   /** Into lanes of about the same length, each in the batch's order. */
   private List<List<Integer>> divide(List<Integer> places) {
-    int count = Math.max(1, Math.min(mostLanes, places.size() / WRITES_OF_A_LANE));
+    int least = batch.get(0).getOutOfTurn() ? WRITES_OF_A_LANE_OUT_OF_TURN : WRITES_OF_A_LANE;
+    int count = Math.max(1, Math.min(mostLanes, places.size() / least));
     long[] hashes =
         places.stream().mapToLong(it -> KeyHash.of(batch.get(it).getEntity())).toArray();
     long[] sorted = hashes.clone();

@@ -93,7 +93,8 @@ final class Succession {
     }
     sideEffects.begin();
     boolean isLean = Lean.of(connection).isOn();
-    if (isLean && inAnyOrder && isIndependent && !sideEffects.mayCommit()) {
+    boolean tokensMayGoAhead = isLean && isIndependent && !sideEffects.mayCommit();
+    if (tokensMayGoAhead && inAnyOrder) {
       tokens.makeFirstRows(connection, passed());
       runLean(this::runIndependently);
       return;
@@ -105,6 +106,9 @@ final class Succession {
             .map(sideEffects::allowSharing)
             .orElse(() -> false);
     tokens.makeFirstRows(connection, passed());
+    if (tokensMayGoAhead && !tokens.areWithValues() && !passed().isEmpty()) {
+      tokens.advance(connection, Rounds.of(passed()).get(0));
+    }
     boolean shares = mayShare.get();
     Sql.Action all = shares ? () -> runSharing(stretches) : () -> runSingly(judged);
     if (isLean && !(shares && judged.stream().allMatch(this::isSharable))) {

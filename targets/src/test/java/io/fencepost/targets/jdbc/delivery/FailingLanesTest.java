@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 /** What becomes of a batch when one of its lanes does not get through. */
 class FailingLanesTest {
   private static final List<Write> BATCH =
-      IntStream.rangeClosed(1, 400)
+      IntStream.rangeClosed(1, 500)
           .mapToObj(
               n ->
                   Write.newBuilder()
