@@ -10,6 +10,8 @@ One connection cannot get there: plain JDBC, with no fence and no check, reached
 `Lanes` cuts a batch by the hash of its entities' keys, and gives each piece to a `Delivery` of its own. A lane locks its rows as any transaction does, and so sees which updates would change a tying field.
 It leaves those, with their entities' later updates, and commits the rest. One more delivery then takes all that is left, in the order of commits.
 
+What follows an entity's last tied update in the batch goes in a second round of lanes, if there is enough of it. The parts of the batch itself show which those are.
+
 A lane gives only three verdicts: applied, stale and rejected. Whatever else it meets, such as a lock, a changed row or a key's refusal, is left for the ordered pass, which judges as before. So [nothing overtakes a valid update](no-overtaking.md), by the same code.
 If a lane fails or runs out of time, there is no ordered pass, since what it has not looked at may be tied.
 
@@ -28,3 +30,10 @@ With lanes by the shortest queue, every shard would have needed one for every la
 | The tied updates beside the lanes | It needs that first reading too. In the prototype, MariaDB then retried 0.3 to 0.7 times for each commit, since a foreign key's check locks its parent row |
 | Slices of the order side by side, which commit in turn | In the prototype half the slices of 500 ran twice, and none beat one connection |
 | Hash each row's old and new keys, as MySQL's replicas do | Tied updates could then run side by side too. It needs the server's collations and expressions |
+
+## What went wrong
+
+- **The first version had no second round,** since in a steady stream only 3 updates in 100 are left for the ordered pass. Under `peak-ward.json` it collapsed to 12,000 rows a second on PostgreSQL and 8,000 on MariaDB.
+  Once the order is behind, untied updates go out of turn. What is left for the order is entities that *begin* with a tied update, each with all its later ones. So whole batches went through one connection, and the order never caught up.
+- A lane's commit that went unanswered was [forgotten by the ordered pass](bugs/NA1-lost-answer-in-a-lane-parks-applied-updates.md).
+- The first differential test passed with the classification switched off. A move that came too early was refused by the key, left for the ordered pass, and applied there. It now compares the order of all moves.

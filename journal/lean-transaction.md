@@ -22,7 +22,8 @@ It then rolls back, and the careful path judges, as before. So it gives no verdi
 Deletions, repairs, refused updates and those with only events keep their reads. After three surprises in a row, a database tries again only every ten seconds.
 That is the fate of a view, of a trigger that writes its own table, and of an `INSERT IGNORE` that skips rows.
 
-Where the code is [declared independent](lanes.md) and the updates may change places, a round's tokens share one statement. On PostgreSQL its parts do too, and the events follow.
+Where the code is [declared independent](lanes.md) and the updates may change places, a round's tokens share one statement. Its parts do too, and the events follow.
+On MariaDB that is an `UPDATE` of 16 rows with a `CASE` for each column. The cases get one common type, so any complaint counts as a surprise, and the reading back shows any other harm. No hash is needed there, since no event has run before it.
 
 ## The options
 
@@ -36,7 +37,7 @@ Where the code is [declared independent](lanes.md) and the updates may change pl
 
 ## What had to be kept apart
 
-- An event may ask for the number that its own part's trigger has just drawn, with `currval` or `lastval`. After a shared statement that is another patient's. If any code has one of those words, each part stays next to its events.
+- An event may ask for the number that its own part's trigger has just drawn, with `currval` or `lastval`. After a shared statement that is another patient's. If any code has one of those words, or their kin on MariaDB, each part stays next to its events.
 - A procedure on MariaDB may commit, although the manual forbids it. Tokens that were written ahead would then be committed without their updates. So `CALL` keeps a token's statement for each update there.
 - MariaDB prints a `FLOAT` with six digits, so a hash of its plain text would miss a change of the seventh. `LeanTest` has that case.
 
