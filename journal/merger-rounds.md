@@ -74,4 +74,5 @@ The host took 1.9 cores from the stand-in's run. Gathering is hidden behind writ
 
 - Each round makes two calls for each shard, and they are not bundled by node.
 - While an update is locked or failing, no batch is gathered ahead, and up to 16,000 that wait are lent again every 250 ms.
-- If the merger's node dies, its loans lapse only after two seconds.
+- When a merger's reign ends, its shard's next leader takes the loans over at once if it has work. Otherwise they lapse after two seconds. Telling the lenders made no difference among busy shards in the simulator, so that was dropped.
+- In one check on saturated cores, an ordered backlog stood for 12 s, while a node that had just started led three shards. Either its marks or its first batch took that long. The record does not say which.

@@ -87,11 +87,13 @@ final class Flushes {
 
   /** Sets aside all that has been written so far, to be flushed in the background. */
   synchronized void begin() {
-    deletedRanges.set(0);
+    int ranges = deletedRanges.get();
     flushingBytes += fillingBytes.getAndSet(0);
     try (FlushOptions options =
         new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
       db.flush(options, families);
+      // Only now, since until then the writer adds to the same memtable.
+      deletedRanges.addAndGet(-ranges);
     } catch (RocksDBException e) {
       throw Rocks.failure(e);
     }

@@ -16,7 +16,7 @@ class DeletedRangesTest {
   @AutoClose private final Stores stores = new Stores(256 << 20);
 
   @ParameterizedTest
-  @EnumSource(names = {"RECEIPTS", "BACKLOG", "PARKED"})
+  @EnumSource(names = {"RECEIPTS", "BACKLOG", "PARKED", "BACKLOG_TIMES"})
   void onlyAFewStayInMemoryHoweverFastTheDaysAreReplayed(Table table) throws Exception {
     try (Rocks rocks = Rocks.open(folder, stores)) {
       byte[] kept = Longs.toByteArray(Long.MAX_VALUE);
