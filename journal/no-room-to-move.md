@@ -23,4 +23,5 @@ The price is that a node with a real fault is relieved after about 12 s instead 
 | Refuse the second verdict, and leave the first alone | A probation may last 15 minutes, and a node with a failing disk would lead for as long |
 | Let the second verdict replace the first at once | Two thirds of the shards would move every few seconds, and all three nodes would never lead together |
 
-These were weighed by reasoning, and not built. The rule is tested on simulated nodes (`FitnessTest`). **It has not run on separate machines.**
+These were weighed by reasoning, and not built. The rule is tested on simulated nodes (`FitnessTest`). The next `peak.json` on separate machines, at `e774209a`, had 8 changes of leader.
+It also had six shards instead of 24, other changes and other hosts, so that does not show what this rule gains by itself.

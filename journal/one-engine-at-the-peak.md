@@ -158,6 +158,8 @@ Each of the other two nodes lost its connection to `node-2` and took four shards
 
 ### The next experiment
 
+It [found the cause](spare-time.md), which is the disk.
+
 Run the whole file on a quiet host, in turn as it is and with the copies held to a low rate of bytes. Allow over four minutes a run.
 Record for each second each loop's processor time and delay, the log's sync time, the bytes lent, the stolen time and the waits by shard.
 If the wave goes with the slower copies, pace them by the lender's room. If it stays, look at the replay of the log after each copy.

@@ -8,7 +8,7 @@
 
 A build with counters printed, for each second and node, the processor time of each thread and stage, the log's syncs, the bytes lent and replayed, and how long lanes stood still.
 It ran the whole file with a warm-up of 30 s and 24 shards, on a virtual machine of 32 cores whose three nodes and 28 stand-ins share one disk. The node is killed at 20 s and started at 50.
-Both runs were clean, and the host took 0.17 and 0.01 cores. The table has a leader that stayed up.
+Run 1 is `693c733d`, and run 2 is `b044c732`. Both were clean, and the host took 0.17 and 0.01 cores. The table has a leader that stayed up.
 
 | | before the restart | run 1: copies, from 62 s | run 1: copies and own shards, from 89 s | run 2: no copies, 65 to 71 s |
 | --- | --- | --- | --- | --- |
@@ -46,7 +46,7 @@ So the log reached back between 14 and 54 s, by arithmetic, and the node needed 
 
 ## Afterwards: the disk is full without any fault
 
-The next runs were of `e73b1a43` and one small fix, with six shards, the stand-ins in one process, kept updates, and warm-ups of 10 to 20 s. Each is one run, with the same counters (COMMIT_OF_PROBES).
+The next runs were of `e73b1a43` and one small fix, with six shards, the stand-ins in one process, kept updates, and warm-ups of 10 to 20 s. Each is one run, with the same counters (`b06946af`, with `lab/probe/run.py`).
 **The host took 2.5 to 7.5 cores in all but one, so they do not compare with the runs above, and the gain of changes 2 to 4 is not measured.** They still show what runs short.
 
 | workload | verdict | failed | cores stolen | what happened |
@@ -64,7 +64,14 @@ This time the machine's written bytes were counted too. **Its disk takes up to 9
 The convoy had such spells on a quiet host, with no copy, backup or catching up. So on this machine there is no time to spare, and `SpareTime` stood at its floor in each spell. What stands in the way is the bytes written for each update.
 
 In every spell, leaders' lanes stood still again. The record writers synced every 256 KiB, so at 50 ms a sync their four threads wrote 20 MB a second at most. A writer that is behind now writes more for each sync, the longer that takes.
-SLOW_DISK_FIGURES
+That was tested apart (`494c6e94`): three nodes on four crowded cores, 600 updates a second of 32 KB, and a preloaded library that added 50 ms to every sync for 28 s. Each row is one run, and both were clean.
+
+| a writer that is behind | p50, ms | p99, ms | leaders' lanes that stood still, of 2 |
+| --- | --- | --- | --- |
+| syncs every 256 KiB | 1,770 | 4,686 | 1.4 to 1.9 |
+| **writes up to 4 MiB for a sync** | **202** | **385** | none |
+
+That disk was slow to sync, but not short of bytes. What the change gains on one that is has not been measured.
 
 **A wrong guess:** that the backup command should sync every MiB, to spare a disk that it shares. In the spells that held it to 17 to 22 MB a second from each node. It now syncs every 4 MiB, as a copy does. That has not run at the peak.
 
