@@ -22,6 +22,17 @@ With lanes by the shortest queue, every shard would have needed one for every la
 
 **A locked row** used to be found anew in every batch, by halving, and every ten seconds a batch waited a whole second for it. Now it is remembered for a minute. It stays out of the lanes, gets a transaction of its own, and is not waited for.
 
+## What it gains
+
+With `independent_entities`, six lanes and batches of 12,000, the [lean transaction's program](lean-transaction.md#what-it-gains) gave these rows a second on the same four cores, which it kept busy.
+
+| | before | lean, on one connection | in lanes | server and client in lanes, µs a row |
+| --- | --- | --- | --- | --- |
+| PostgreSQL | 4,500 | 6,000 | 20,000, 19,000, 15,800 | 77 + 57 |
+| MariaDB | 2,600 | 4,700 | 17,600, 19,500, 14,600 | 95 + 66 |
+
+With 1 ms of round trip, any transaction took about 30 ms however few its rows: nine or ten round trips, and the catalogue's queries, which are planned each time. A batch pays that two or three times in a row.
+
 ## The options
 
 | option | why not |
@@ -37,3 +48,9 @@ With lanes by the shortest queue, every shard would have needed one for every la
   Once the order is behind, untied updates go out of turn. What is left for the order is entities that *begin* with a tied update, each with all its later ones. So whole batches went through one connection, and the order never caught up.
 - A lane's commit that went unanswered was [forgotten by the ordered pass](bugs/NA1-lost-answer-in-a-lane-parks-applied-updates.md).
 - The first differential test passed with the classification switched off. A move that came too early was refused by the key, left for the ordered pass, and applied there. It now compares the order of all moves.
+
+## What is left
+
+- The search through SQL text is still there, so an undeclared audit trigger still orders nothing. Letting the catalogue alone decide would delete about 1,000 lines, and order every database with undeclared code. About 240 of the cases have such code, and each would have to be declared and run again.
+- A new row with a bed is tied, so admissions go through one connection.
+- The first time that a row is locked, its batch still waits a second, and then halves its lane to find it.

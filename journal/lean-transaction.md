@@ -25,6 +25,20 @@ That is the fate of a view, of a trigger that writes its own table, and of an `I
 Where the code is [declared independent](lanes.md) and the updates may change places, a round's tokens share one statement. Its parts do too, and the events follow.
 On MariaDB that is an `UPDATE` of 16 rows with a `CASE` for each column. The cases get one common type, so any complaint counts as a surprise, and the reading back shows any other harm. No hash is needed there, since no event has run before it.
 
+## What it gains
+
+A program drove one `Target`, without a cluster, with ordered batches of 2,000 into that ward, undeclared and so on one connection. It had 20,000 rows, and shared four cores of a busy machine with the server.
+The versions ran in turn, three times for 3 s. The later one also has cheaper handling of single cells, which was not timed by itself.
+
+| | rows a second, before | after | statements a row | server and client, µs a row, medians |
+| --- | --- | --- | --- | --- |
+| PostgreSQL | 4,590, 4,510, 4,300 | 6,090, 5,970, 5,540 | 5.0, then 3.1 | 127 + 120, then 99 + 73 |
+| MariaDB | 2,630, 2,600, 3,440 | 4,670, 4,500, 5,580 | 9.1, then 3.7 | 293 + 220, then 150 + 118 |
+
+That is 1.3 and 1.7 times, and the aim was twice. Two of the three statements that remain are the department's own. The client and the server still take turns, since a pipeline is sent only once it is whole, so overlapping them is the next gain.
+
+In lanes, MariaDB's shared `UPDATE` took the statements of a row from 2.9 to 1.5, and the server's time from 170 to 99 µs. Those were single runs, half an hour apart.
+
 ## The options
 
 | option | why not |
