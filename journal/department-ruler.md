@@ -30,6 +30,11 @@ all preloaded, and a skew of 0.65, at which the busiest is as busy as in `peak-s
 
 `DepartmentLedgerTest` plants 13 kinds of fault in the tables of each schema that has them, on both servers: changed rows, and audit rows or orders that are missing, repeated, altered or out of order. The verdict notices each.
 
+## Before the lanes
+
+One run of `peak-ward.json` on the product of 2a53fe7c, on a virtual machine of 32 cores, had 860,000 updates queued after 35 s of traffic, and that grew by 21,000 a second. Once the traffic had ended, they drained at about 2,700 a second,
+while other runs used other cores and the host took two or more. We ended it after 440 s with 226,000 left, so it has no verdict and no lag. MariaDB was not timed at that size.
+
 ## What failed
 
 - Plain JDBC deadlocked on PostgreSQL, although each connection had rows of its own. A row that is updated twice in one transaction has its foreign key checked again, which waits for a mother who is changing her bed. Its batches now hold each row once.

@@ -13,11 +13,27 @@ A workload can give its rates as shares of a capacity that the same run measures
 | --- | --- |
 | The search for the highest rate | It takes minutes, asks for a p99 of 20 ms that one core never gives, and overloads the cluster on the way. Not tried |
 | Offer too much, and count | That is the collapse itself. Not tried |
-| Callers who wait for their answers | Chosen. It takes 12 s. Three numbers of callers are tried, since the best depends on the machine |
+| Callers who wait for their answers | Chosen. A trial takes 12 s. Three numbers of callers are tried, since the best depends on the machine |
 
-Such callers fill batches better than arrivals at random do, so this capacity is on the high side, and the limits are strict. Each node is confined to one core, because one machine's load ends near 80,000 a second, and must offer four times the capacity.
+We expected this capacity to be on the high side, since such callers fill batches well. It was not. One trial after a warm-up of 20 s gave 7,280 a second, and the same nodes later answered 11,000 to 13,000.
+They were still compiling, each on its only core: seven trials in a row, after a warm-up of 3 s on two shared cores, rose from 3,865 to 13,329. So the trial is now repeated until it stops gaining. All the runs below had the single trial.
+
+Each node is confined to one core, because one machine's load ends near 80,000 a second, and must offer four times the capacity.
 
 The first trials also proposed limits on the requests that the nodes read, on connections, on how often a shard moves and on idle cores. `bench` does not measure those.
+
+## What the first runs showed
+
+Each is one run. On 32 cores the host took two to three, and three of these ran side by side. No run had a wrong answer.
+
+| workload | three nodes on two shared cores, b16d3e7b or earlier | a virtual machine of 32 cores, d57d0d78 |
+| --- | --- | --- |
+| `stress-curve` | It answered 0.58 of the capacity at four times that, and p99 was 3 s after 40 s at 0.7 | It held, but against a capacity that was too low |
+| `stress-cut` | No shard served for 41 s | No shard served for 54 s |
+| `stress-kill90` | The return took the goodput to 0.73, and 1.8% failed | The death took it to 0.40, and 165 failed |
+| `mixed-outage` | | The outage and the death cost little. From the restart during the catch-up, it answered 25,000 to 34,000 a second for 30 s, and 175,000 failed |
+
+After the cut, a node's one loop replays up to 64 MiB for each of six shards. On the shared cores it got 7 to 12% of a core in its first 15 s, while clients opened 13,000 connections where 2,100 were needed.
 
 ## Why bursts of stolen time hurt
 

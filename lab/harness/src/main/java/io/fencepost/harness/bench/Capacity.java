@@ -24,19 +24,41 @@ final class Capacity {
   private static final double STEP_SECONDS = 4;
   private static final double SETTLE_SECONDS = 1;
 
+  private static final int MOST_TRIALS = 8;
+  private static final double LEAST_GAIN = 1.05;
+
+  /** Plays a trial, and gives what {@link #watch} saw. */
+  interface Player {
+    long play(Workload trial) throws InterruptedException;
+  }
+
   private Capacity() {}
 
-  /** The first stream's operations, from more and more writers, after the workload's warm-up. */
-  static Workload trial(Workload workload) {
+  /**
+   * Repeats the trial until two in a row have gained little. A node on one core is still compiling
+   * long after the warm-up, and a capacity from then would make every limit easy.
+   */
+  static long settle(Workload workload, Player player) throws InterruptedException {
+    long best = player.play(trial(workload, workload.warmupSeconds()));
+    for (int trials = 1, level = 0; trials < MOST_TRIALS && level < 2; trials++) {
+      long found = player.play(trial(workload, 0));
+      level = found > best * LEAST_GAIN ? 0 : level + 1;
+      best = Math.max(best, found);
+    }
+    return best;
+  }
+
+  /** The first stream's operations, from more and more writers, after a warm-up. */
+  private static Workload trial(Workload workload, double warmupSeconds) {
     TrafficStream first = workload.traffic().get(0);
     List<TrafficStream> steps = new ArrayList<>();
-    steps.add(first.byWriters(WARMING_WRITERS, -workload.warmupSeconds(), 0));
+    steps.add(first.byWriters(WARMING_WRITERS, -warmupSeconds, 0));
     double fromSeconds = 0;
     for (int writers : WRITERS) {
       steps.add(first.byWriters(writers, fromSeconds, fromSeconds + STEP_SECONDS));
       fromSeconds += STEP_SECONDS;
     }
-    return workload.withTraffic(workload.warmupSeconds(), fromSeconds, steps).withFaults(List.of());
+    return workload.withTraffic(warmupSeconds, fromSeconds, steps).withFaults(List.of());
   }
 
   /** Watches the {@link #trial} as it runs, and gives its best step's operations a second. */

@@ -104,9 +104,16 @@ final class Run implements AutoCloseable {
                         stolen.meanCores())));
   }
 
-  /** In operations a second. Every machine that sends load has an even share of the callers. */
+  /** In operations a second. */
   long findCapacity() throws InterruptedException {
-    begin(Capacity.trial(round.workload()));
+    long found = Capacity.settle(round.workload(), this::tryCapacity);
+    capacity = found;
+    return found;
+  }
+
+  /** Every machine that sends load has an even share of the callers. */
+  private long tryCapacity(Workload steps) throws InterruptedException {
+    begin(steps);
     Round trial = round;
     var watching = Background.call(() -> Capacity.watch(trial, crew.own().tally()));
     playRound();
@@ -114,8 +121,7 @@ final class Run implements AutoCloseable {
     if (found == 0 || !drained) {
       throw new IllegalStateException("the cluster did not work while its capacity was measured");
     }
-    progress.note("Capacity: %,d a second".formatted(found));
-    capacity = found;
+    progress.note("A trial of the capacity completed %,d a second".formatted(found));
     return found;
   }
 
