@@ -10,4 +10,4 @@
 
 **Cost.** A slow node's shards may spread unevenly over its peers until it is well, as a dead node's may.
 
-**Test.** `LineupTest.nobodyAsksForTheShardOfASlowNode`, and the plan `slow`. The case K2 has not confirmed the fix, since four cores do not keep up with its load.
+**Test.** `LineupTest.nobodyAsksForTheShardOfASlowNode`, and the plan `slow`. The case K2 has passed five times in a row on four cores, once three nodes had six shards and kept up with its load there.

@@ -332,7 +332,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [E4 and E5. A pooler lost the settings](E4-pooler-loses-the-settings.md)
 - [E11. A node's time zone kept it out of PostgreSQL](E11-nodes-time-zone-keeps-it-out.md)
 - [E13. Giving a call up killed a stranger's session](E13-abort-kills-a-stranger.md)
-- [K2. On the second engine, leaders can go on changing while large packets are lost (open)](K2-large-packets-stall-a-shard.md)
+- [K2. On the second engine, leaders can go on changing while large packets are lost](K2-large-packets-stall-a-shard.md)
 - [K4. A standby's outage filled PostgreSQL with connections](K4-standby-outage-fills-postgres.md)
 - [Races in tests that were found by reading](races-in-tests.md)
 - [BK1. A restore drops a part's unmapped fields](BK1-restore-drops-unmapped-fields.md)

@@ -48,7 +48,10 @@ class TiesTest extends OnEachServer {
     // On MariaDB, a table that cannot be seen may refer to the foreign key's index.
     String declared = "{independent_keys: ['real_bed'], " + MAPPED.substring(1);
     assertThat(found(MAPPED)).startsWith(server.either("GOOD", "WARNING")).contains("real_bed");
-    assertThat(found(server.either(MAPPED, declared))).startsWith("GOOD").contains("real_bed").doesNotContain("WARNING");
+    assertThat(found(server.either(MAPPED, declared)))
+        .startsWith("GOOD")
+        .contains("real_bed")
+        .doesNotContain("WARNING");
   }
 
   @Test
