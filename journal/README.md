@@ -138,6 +138,19 @@ that it is arithmetic or somebody else's.
 | [Checks that changed with the one engine](checks-with-one-engine.md) | An independent review of each, and the five that it found weaker |
 | [The one engine at the peak](one-engine-at-the-peak.md) | As fast as SOFAJRaft with 12 to 15% more processor time, and worse while a node returns |
 | [Where the time goes](where-the-time-goes.md) | The main job at full size on separate machines, beside its limits |
+| [The number of shards](number-of-shards.md) | Three nodes have six, by the peak and by the loss of a node |
+| [What an update costs the nodes](cost-of-an-update.md) | Where an update's processor time goes, and what each change gained |
+| [A shorter beat for busy databases](delivery-beat.md) | A very busy database gets its batches sooner |
+| [A node's return, and work that uses only spare time](spare-time.md) | Why a node's return stalled the others, and how background work is paced |
+| [Slow nodes must stay a minority](no-room-to-move.md) | Shards stay where they are while most nodes are slow |
+| [The lean transaction](lean-transaction.md) | Fewer statements for each update |
+| [Lanes](lanes.md) | What is tied to nothing goes side by side |
+| [The merger's rounds](merger-rounds.md) | Large ordered batches, gathered while the last is written |
+| [A backlog by the time of its commits](backlog-by-time.md) | An index that spares an ordered backlog its scans |
+| [Keeping confirmed updates](kept-updates.md) | Files of their own, and what they cost |
+| [Rewinding a database](rewind.md) | Lost updates go back into the queue, unasked only after a proven fail-over |
+| [Measuring delivery into a department's schema](department-ruler.md) | Valid histories and a verdict for real tables |
+| [Measuring a collapse](stress-ruler.md) | Limits as shares of the measured capacity |
 | [The check with two engines](promise-check-with-two-engines.md) | What each promise's check gave before the switch |
 | [The bugs, one by one](bugs/README.md) | A file for each bug that the reviews and the independent checks found |
 

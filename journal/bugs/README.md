@@ -703,6 +703,15 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [MB2. An update of a table named `settlements` was not seen](MB2-update-of-a-table-named-settlements-is-not-seen.md)
 - [MB4 and MB5. A handler hid a deadlock](MB5-handler-hides-a-deadlock.md)
 - [MB6. The search for lax code missed an accent and a comment](MB6-lax-code-behind-an-accent.md)
+- [MA4. Disks that failed for a moment made the shards wait for an operator](MA4-failed-sync-waits-for-an-operator.md)
+- [MA5. A database at a new address could not end the wait after a reboot](MA5-moved-database-cannot-end-the-wait.md)
+- [MB7. A restored cluster called reconciled updates given up](MB7-restore-calls-a-reconciled-order-given-up.md)
+- [MC1. The guard missed a change that was committed during the delivery](MC1-change-during-a-delivery-is-overwritten.md)
+- [MC2. A handler hid a deadlock that PostgreSQL reported before doubt began](MC2-early-deadlock-stays-hidden.md)
+- [MC3. A strict MariaDB routine selected a cut value into a variable](MC3-select-into-cuts-a-value.md)
+- [MC4. A cascade from an index that is not unique passed for no tie](MC4-unseen-cascade-from-a-plain-index.md)
+- [MC5. Calls for the status starved the placement group, and an override left its imports](MC5-status-starves-the-placement-group.md)
+- [NA1. A lost answer in a lane parked updates that had arrived](NA1-lost-answer-in-a-lane-parks-applied-updates.md)
 - [TA1. Old disks lost what no database had marked](TA1-old-disks-lose-what-no-database-has-marked.md)
 - [A department's statements took one commit for each update](notes-of-statements-miss-their-rows.md)
 - [A resync took a slow backlog for a refusal](resync-takes-a-backlog-for-a-refusal.md)
