@@ -9,7 +9,7 @@ With 24 shards on a crowded machine, a lightly loaded database had also got its 
 Every courier with work began to merge, and borrowed from all shards at once. Of two that met, the one with the higher hashes gave up. While calls are slow, that frees shards faster than the winner learns of it, and the next rival takes them.
 A round that lacked a loan after 2.5 s then made way for another 2.5 s. The simulator showed it once its calls were slowed. That it was the cause on the crowded machine is an inference.
 
-| 24 shards, a burst of 40 updates; the longest wait of five bursts, over ten seeds | before | after |
+| 24 shards, a burst of 40 updates; the longest wait of five bursts, over ten seeds | before | with the first shard's loan as the role |
 | --- | --- | --- |
 | calls of up to 3 ms each way | 30 to 40 ms | 30 to 40 ms |
 | up to 30 ms | 120 to 220 ms | 80 to 100 ms |
@@ -69,6 +69,9 @@ One run each, on a virtual machine of 32 cores, with three nodes and six shards,
 | the ward on PostgreSQL, draining after the load | 8,000 | 390 ms | 35 ms | 21,000 |
 
 The host took 1.9 cores from the stand-in's run. Gathering is hidden behind writing in all three, so the database's side sets the pace.
+These runs were before the order and the fast lane took turns. The ward's peak then got 17,000 rows a second, and had a lag of 29 s at p99. It has not been timed since.
+
+The plans `basic` and `keys` of the promises' check, in which the stall was first seen, were clean afterwards. Each ran once, with six shards, and with four cores to itself.
 
 ## What remains
 
