@@ -64,12 +64,12 @@ This time the machine's written bytes were counted too. **Its disk takes up to 9
 The convoy had such spells on a quiet host, with no copy, backup or catching up. So on this machine there is no time to spare, and `SpareTime` stood at its floor in each spell. What stands in the way is the bytes written for each update.
 
 In every spell, leaders' lanes stood still again. The record writers synced every 256 KiB, so at 50 ms a sync their four threads wrote 20 MB a second at most. A writer that is behind now writes more for each sync, the longer that takes.
-That was tested apart (`494c6e94`): three nodes on four crowded cores, 600 updates a second of 32 KB, and a preloaded library that added 50 ms to every sync for 28 s. Each row is one run, and both were clean.
+That was tested apart (`494c6e94`): three nodes on four crowded cores, 600 updates a second of 32 KB, and a preloaded library that added 50 ms to every sync for 28 s. Each row ran three times, in turn, and all runs were clean.
 
 | a writer that is behind | p50, ms | p99, ms | leaders' lanes that stood still, of 2 |
 | --- | --- | --- | --- |
-| syncs every 256 KiB | 1,770 | 4,686 | 1.4 to 1.9 |
-| **writes up to 4 MiB for a sync** | **202** | **385** | none |
+| syncs every 256 KiB | 1,770; 1,459; 1,559 | 4,686; 4,854; 4,608 | 1.2 to 2 |
+| **writes up to 4 MiB for a sync** | **202; 212; 208** | **385; 414; 386** | none |
 
 That disk was slow to sync, but not short of bytes. What the change gains on one that is has not been measured.
 
