@@ -36,6 +36,7 @@ For MariaDB I found no proof. Its `server_id` changes in a fail-over, but equall
 - **Two of 250 seeds ended with conflicts in an ordered database.** An update that had gone out of turn was requeued into the backlog, while an older one still waited in the line. A courier takes the whole backlog for older than the line. So the end of a rewind shelves the line.
 - **A second fail-over in the middle of a rewind lost an update unnoticed.** The first rewind had dismissed all witnesses, and noted whichever server it found at its end. Now it keeps the server that it began for. The test still failed, since the first rewind's deliveries made ten seconds look healthy. So a rewind reaches back beyond the one just before it.
 - **A slow resync could list as lost what a rewind had queued again meanwhile.** A repair now logs nothing if a rewind has moved on since it first looked.
+- **Live updates were parked as undecided after a complete rewind** (the case NA2, and three of seven fail-overs under load). A transaction checks all shards' witnesses before it runs a possible repeat, and took them to stay true. Some were three seconds old, or of shards that were still rewinding. A write now names its last rewind, and only the witnesses that have been through that count.
 
 In the case RW1, a fail-over under load loses 365 charges while a node dies. All were back, once and in order, 3.0 s after the promotion (one run, on four cores).
 

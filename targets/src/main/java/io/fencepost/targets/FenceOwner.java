@@ -27,8 +27,10 @@ public interface FenceOwner {
   /**
    * Writes that the database has confirmed, from every shard that answers. Empty if none does. It
    * may wait.
+   *
+   * @param afterRewind as in {@code Write}, or 0
    */
-  default Optional<List<Witness>> witnesses() {
+  default Optional<List<Witness>> witnesses(long afterRewind) {
     return Optional.of(List.of());
   }
 

@@ -70,7 +70,7 @@ public final class Owner implements FenceOwner {
   }
 
   @Override
-  public Optional<List<Witness>> witnesses() {
+  public Optional<List<Witness>> witnesses(long afterRewind) {
     return Optional.of(witnesses);
   }
 

@@ -1,5 +1,6 @@
 package io.fencepost.core.state;
 
+import java.util.List;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.ParkedChain;
@@ -71,13 +72,22 @@ public final class Rewinds {
     return ids.contains(id);
   }
 
+  /** The ids of the last few, or none while one is under way. */
+  public List<Long> past() {
+    return isUnderWay() ? List.of() : List.copyOf(ids);
+  }
+
   /** Empty unless all has been well since that server was seen. */
   public Optional<ServerEpoch> epoch() {
     return epoch.getTimeline() == 0 ? Optional.empty() : Optional.of(epoch);
   }
 
   Write addedTo(Write write) {
-    return epoch.getTimeline() == 0 ? write : write.toBuilder().setEpoch(epoch).build();
+    if (epoch.getTimeline() == 0 && !hasDealtWithLoss()) {
+      return write;
+    }
+    Write.Builder amended = write.toBuilder().setAfterRewind(hasDealtWithLoss() ? latest.getId() : 0);
+    return (epoch.getTimeline() == 0 ? amended : amended.setEpoch(epoch)).build();
   }
 
   void forgetEpoch() {
@@ -152,9 +162,13 @@ public final class Rewinds {
     } else {
       forgetEpoch();
     }
-    if (stage == Stage.COMPLETE || stage == Stage.INCOMPLETE) {
+    if (hasDealtWithLoss()) {
       goOnAsAfterRestore(tokenCeiling);
     }
+  }
+
+  private boolean hasDealtWithLoss() {
+    return latest.getStage() == Stage.COMPLETE || latest.getStage() == Stage.INCOMPLETE;
   }
 
   /** Whatever an earlier offer of a queued update has done has gone back with its token. */

@@ -105,8 +105,8 @@ public final class FenceOwners {
     }
 
     @Override
-    public Optional<List<Witness>> witnesses() {
-      return witnesses.get();
+    public Optional<List<Witness>> witnesses(long afterRewind) {
+      return witnesses.get(afterRewind);
     }
 
     @Override

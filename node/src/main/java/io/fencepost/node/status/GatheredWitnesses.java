@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * All shards' witnesses of one database. A witness stays true, so a catch-up goes on with the last
+ * All shards' witnesses of one database. A witness stays true until a rewind, so a catch-up goes on with the last
  * ones while it asks again, and waits for a silent node only once. Thread-safe.
  */
 final class GatheredWitnesses {
@@ -34,8 +34,8 @@ final class GatheredWitnesses {
   }
 
   /** Empty if no shard has answered. It may wait. */
-  Optional<List<Witness>> get() {
-    List<QueueReport> queues = recent().join();
+  Optional<List<Witness>> get(long afterRewind) {
+    List<QueueReport> queues = through(afterRewind, recent(afterRewind).join());
     if (queues.isEmpty()) {
       return Optional.empty();
     }
@@ -46,17 +46,24 @@ final class GatheredWitnesses {
             .toList());
   }
 
-  private synchronized CompletableFuture<List<QueueReport>> recent() {
+  /** The others may name writes that the rewind has queued again. */
+  private static List<QueueReport> through(long rewind, List<QueueReport> queues) {
+    return rewind == 0
+        ? queues
+        : queues.stream().filter(it -> it.getPastRewindsList().contains(rewind)).toList();
+  }
+
+  private synchronized CompletableFuture<List<QueueReport>> recent(long afterRewind) {
     long nowNanos = nanoClock.getAsLong();
     if (latest.isDone()) {
       answered = latest.exceptionally(failure -> List.of()).join();
       answeredAsOfNanos = askedNanos;
-      if (answered.isEmpty() || nowNanos - askedNanos >= ASK_AGAIN_NANOS) {
+      if (through(afterRewind, answered).isEmpty() || nowNanos - askedNanos >= ASK_AGAIN_NANOS) {
         latest = ask.get();
         askedNanos = nowNanos;
       }
     }
-    boolean isUsable = !answered.isEmpty() && nowNanos - answeredAsOfNanos < USABLE_NANOS;
+    boolean isUsable = !through(afterRewind, answered).isEmpty() && nowNanos - answeredAsOfNanos < USABLE_NANOS;
     return isUsable ? CompletableFuture.completedFuture(answered) : latest;
   }
 }

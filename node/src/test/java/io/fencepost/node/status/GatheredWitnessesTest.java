@@ -19,7 +19,7 @@ class GatheredWitnessesTest {
 
   @Test
   void silenceIsNoProofAndOldWitnessesServeOnlyWhileNewOnesAreOnTheirWay() {
-    assertThat(witnesses.get()).isEmpty();
+    assertThat(witnesses.get(0)).isEmpty();
     reports = reportsOf(1, 2);
     assertThat(tokensAfter(Duration.ZERO)).containsExactly(1L, 2L);
 
@@ -31,9 +31,21 @@ class GatheredWitnessesTest {
     assertThat(tokensAfter(Duration.ofMinutes(1))).containsExactly(4L);
   }
 
+  @Test
+  void afterARewindOnlyTheShardsThatHaveEndedItCount() {
+    reports = reportsOf(1, 2);
+    assertThat(tokensAfter(Duration.ZERO)).containsExactly(1L, 2L);
+
+    List<QueueReport> later = reportsOf(3, 2).join();
+    QueueReport ended = later.get(0).toBuilder().addPastRewinds(7).build();
+    reports = CompletableFuture.completedFuture(List.of(ended, later.get(1)));
+
+    assertThat(witnesses.get(7).orElseThrow()).map(Witness::getToken).containsExactly(3L);
+  }
+
   private List<Long> tokensAfter(Duration time) {
     nowNanos += time.toNanos();
-    return witnesses.get().orElseThrow().stream().map(Witness::getToken).toList();
+    return witnesses.get(0).orElseThrow().stream().map(Witness::getToken).toList();
   }
 
   private static CompletableFuture<List<QueueReport>> reportsOf(long... tokenOfEachShard) {

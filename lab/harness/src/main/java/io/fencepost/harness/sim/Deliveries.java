@@ -99,6 +99,7 @@ final class Deliveries {
             .clearCouldBeOrdered()
             .clearMayBeRepeat()
             .clearMayRunAgain()
+            .clearAfterRewind()
             .clearAlsoRestores()
             .clearDecision()
             .clearCanWait()
@@ -127,6 +128,7 @@ final class Deliveries {
     requireCause("also_restores", write, !write.getAlsoRestores() || mayRestore);
     requireCause("may_be_repeat", write, write.getMayBeRepeat() == (due.reign() < reign));
     requireCause("may_run_again", write, !write.getMayRunAgain() || wasRewound);
+    requireCause("after_rewind", write, write.getAfterRewind() == 0 || wasRewound);
     requireCause("fence_went_back", write, !write.getFenceWentBack());
   }
 

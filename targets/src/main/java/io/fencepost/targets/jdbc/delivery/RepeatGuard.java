@@ -97,11 +97,14 @@ public final class RepeatGuard {
 
   /** Before each connection's first statement, so that no snapshot is older than a witness. */
   public void prepareFor(List<Write> batch, FenceOwner owner) throws SQLException {
-    if (batch.stream()
-        .anyMatch(it -> mayBeRepeat(it) && (options.hasColumns() || !setsOnlyState(it)))) {
+    Optional<Write> repeat =
+        batch.stream()
+            .filter(it -> mayBeRepeat(it) && (options.hasColumns() || !setsOnlyState(it)))
+            .findFirst();
+    if (repeat.isPresent()) {
       witnesses =
           owner
-              .witnesses()
+              .witnesses(repeat.get().getAfterRewind())
               .orElseThrow(
                   () -> new SQLException("No shard has said which tokens the fence must have."));
     }
