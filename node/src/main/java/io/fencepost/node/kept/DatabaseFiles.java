@@ -193,7 +193,7 @@ final class DatabaseFiles {
     wholeSinceMillis = Math.max(wholeSinceMillis, oldest.endedMillis());
     gapsMillis.values().removeIf(millis -> millis <= wholeSinceMillis);
     if (oldest.bytes() >= FULL_FILE_BYTES) {
-      spares.add(pathOf(folder, oldest.number()), nowMillis);
+      spares.add(pathOf(folder, oldest.number()), oldest.bytes(), nowMillis);
     } else {
       Files.deleteIfExists(pathOf(folder, oldest.number()));
     }

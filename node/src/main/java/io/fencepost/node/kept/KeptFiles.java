@@ -48,17 +48,13 @@ public final class KeptFiles implements AutoCloseable {
   private static final long MOST_WAITING_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-  private static final double SHARE_OF_ROOM = 0.3;
-
-  /** Status warns of a disk with less than that, and kept updates are never to be the cause. */
-  private static final int RESERVES_LEFT_FREE = 4;
-
   private record Waiting(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {}
 
   private record Awaited(long millis, CompletableFuture<Void> written) {}
 
   private final Settings settings;
   private final Supplier<Room> room;
+  private final KeptBudget budget;
   private final KeptWriter writer;
   private final KeptReader reader;
   private final ScheduledExecutorService thread;
@@ -74,6 +70,7 @@ public final class KeptFiles implements AutoCloseable {
   public KeptFiles(Path root, Settings settings, Supplier<Room> room) {
     this.settings = settings;
     this.room = room;
+    budget = new KeptBudget(settings.retainBudgetBytes());
     writer =
         new KeptWriter(root, settings.retainMillis(), KeptFiles::now, System::currentTimeMillis);
     reader = new KeptReader(root);
@@ -212,20 +209,8 @@ public final class KeptFiles implements AutoCloseable {
   private void review() {
     write();
     reader.forgetOldListings();
-    writer.review(database -> heldUntilMillis.getOrDefault(database, now()) <= now(), budget());
+    writer.review(database -> heldUntilMillis.getOrDefault(database, now()) <= now(), budget.review(room.get(), writer.bytesOnDisk()));
     reports = settings.retainMillis() > 0 ? writer.report(listed) : List.of();
-  }
-
-  /** It shrinks as the disk fills, so records and backlogs always come first. */
-  private long budget() {
-    Room now = room.get();
-    long usable = now.freeBytes() + writer.bytes();
-    long most = usable - RESERVES_LEFT_FREE * now.reserveBytes();
-    long wanted =
-        settings.retainBudgetBytes() > 0
-            ? settings.retainBudgetBytes()
-            : (long) ((usable - now.reserveBytes()) * SHARE_OF_ROOM);
-    return Math.max(0, Math.min(wanted, most));
   }
 
   private void run(Runnable task, long delayMillis) {

@@ -113,6 +113,10 @@ final class KeptWriter {
     return databases.values().stream().mapToLong(DatabaseFiles::unwrittenBytes).sum();
   }
 
+  long bytesOnDisk() {
+    return bytes() + spares.bytes();
+  }
+
   long bytes() {
     return databases.values().stream().mapToLong(DatabaseFiles::bytes).sum();
   }

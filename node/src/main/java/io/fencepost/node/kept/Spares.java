@@ -17,7 +17,7 @@ final class Spares {
   static final String SUFFIX = ".spare";
   private static final long KEPT_MILLIS = 5_000;
 
-  private record Spare(Path file, long sinceMillis) {}
+  private record Spare(Path file, long bytes, long sinceMillis) {}
 
   private final ArrayDeque<Spare> spares = new ArrayDeque<>();
 
@@ -29,9 +29,13 @@ final class Spares {
         : FileChannel.open(Files.move(spare.file(), file), WRITE);
   }
 
-  void add(Path file, long nowMillis) throws IOException {
+  void add(Path file, long bytes, long nowMillis) throws IOException {
     Path renamed = Files.move(file, file.resolveSibling(file.getFileName() + SUFFIX));
-    spares.add(new Spare(renamed, nowMillis));
+    spares.add(new Spare(renamed, bytes, nowMillis));
+  }
+
+  long bytes() {
+    return spares.stream().mapToLong(Spare::bytes).sum();
   }
 
   /** Deletes those that there has been no use for. */

@@ -2,6 +2,8 @@ package io.fencepost.node.kept;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import io.fencepost.node.health.Room;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.KeptUpdates.Listing;
 import io.fencepost.protocol.BlockContents;
@@ -85,6 +87,24 @@ class KeptWriterTest {
     pass(6_000, any -> false);
     assertThat(folder.resolve("own/1")).isEmptyDirectory();
     assertThat(folder.resolve("own/2")).isEmptyDirectory();
+  }
+
+  @Test
+  void onATightDiskDroppingOneFileDoesNotTakeTheOthersAlong() throws IOException {
+    long reserveBytes = 100 * MEBIBYTE;
+    KeptBudget budget = new KeptBudget(0);
+    for (int block = 0; block < 60; block++) {
+      keep(LAB, block, MEBIBYTE);
+      for (int review = 0; review < 8; review++) {
+        long usedBytes = 0;
+        for (Path file : MoreFiles.listFiles(folder.resolve("own/1"))) {
+          usedBytes += Files.size(file);
+        }
+        Room room = new Room(4 * reserveBytes + 30 * MEBIBYTE - usedBytes, reserveBytes, false);
+        writer.review(any -> true, budget.review(room, writer.bytesOnDisk()));
+      }
+      assertThat(writer.bytes() / MEBIBYTE).isBetween(Math.min(block, 16L), 38L);
+    }
   }
 
   @Test
