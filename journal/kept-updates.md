@@ -44,6 +44,16 @@ Three nodes and 28 stand-in databases shared one disk, so that took three nodes'
 I had copied the record store's steps of 256 KiB. But those go to one file at a time, and here each of 28 files needs a sync of its own. They cost the median 0.8 to 2.3 ms, and the larger steps nothing.
 Without syncs the kernel wrote back in bursts, which fell into the turns without keeping. The p99 of these runs says little, since the disk was at its limit either way.
 
+The steps are now 1 MiB or one second. Three further runs of 48 s had the stand-ins' data in memory (commit 656da206):
+
+| cores taken by the host | cores of the nodes, off and on | p50 in ms | p99 in ms |
+| --- | --- | --- | --- |
+| 1.6 | 13.2, 13.9 | 4.0, 3.9 | 19.9, 19.1 |
+| 0.2 | 12.3, 13.1 | 2.8, 2.7 | 33.5, 7.8 |
+| 0.1 | 11.6, 12.7 | 3.7, 3.3 | 22.8, 32.5 |
+
+So keeping costs 5 to 9% of the processor time, and misses the aim. The median does not move, and p99 scatters too much to show a tenth either way.
+
 In the full peak on six machines of 8 cores, the writer took 0.20 of a node's 3.3 cores, which is 6% and so above the aim. Three quarters of that were outside the kernel. I did not profile it. Encoding the entries directly, without a message for each, is the next thing to try.
 
 That run's disks had 5 to 8 GB free, and its window was 1.1 s. The budget went by the free room and the kept files, but an expired file waits some seconds to be reused, and counted as neither. On a tight disk each drop thus shrank the budget by as much again, until nothing was left.

@@ -37,7 +37,13 @@ For MariaDB I found no proof. Its `server_id` changes in a fail-over, but equall
 - **A second fail-over in the middle of a rewind lost an update unnoticed.** The first rewind had dismissed all witnesses, and noted whichever server it found at its end. Now it keeps the server that it began for. The test still failed, since the first rewind's deliveries made ten seconds look healthy. So a rewind reaches back beyond the one just before it.
 - **A slow resync could list as lost what a rewind had queued again meanwhile.** A repair now logs nothing if a rewind has moved on since it first looked.
 - **Live updates were parked as undecided after a complete rewind** (the case NA2, and three of seven fail-overs under load). A transaction checks all shards' witnesses before it runs a possible repeat, and took them to stay true. Some were three seconds old, or of shards that were still rewinding. A write now names its last rewind, and only the witnesses that have been through that count.
+- **A second fail-over was declined** (NA4), since updates that were still queued from the first counted as lost a minute ago. **A shard's first update passed a rewind** (NA3), since only used queues noted the timeline. That gap is still there for two seconds after a resume.
 
 In the case RW1, a fail-over under load loses 365 charges while a node dies. All were back, once and in order, 3.0 s after the promotion (one run, on four cores).
 
 The events of a queued deletion used to run on the row as a restored database had it. After a rewind they find the row that the lost updates left, as the case RW2 shows. After a resync without one, they still do not.
+
+## What it costs
+
+In one run of `peak-short.json` on a virtual machine of 32 cores, the command rewound the busiest stand-in, which gets 25,000 updates a second and had lost none. It went through 40 s of kept updates in 16 s, so ten minutes would take about four, during which that database gets nothing.
+No update failed, but the callers' p99 over the run was 1.0 s, against 17 to 30 ms without a rewind. The host took 1.4 cores meanwhile. I did not find out whether the search, the two reigns or the catch-up is to blame. The search has no pace, and reads an entity's token once for each page that names it.

@@ -108,6 +108,27 @@ class RewindTest {
   }
 
   @Test
+  void updatesThatAreStillQueuedFromAnEarlierFailOverDoNotMakeALossLong() {
+    wards.table.tied = false;
+    wards.table.timeline = 1;
+    move("before");
+    Runnable standby = wards.table.copy();
+    move("slow");
+    wards.table.locked.add("slow");
+    failOver(standby);
+    wards.world.pass(65_000);
+    standby = wards.table.copy();
+    wards.move("later", NOWHERE);
+    wards.world.pass(1_000);
+
+    failOver(standby);
+    wards.world.pass(3_000);
+    wards.table.locked.clear();
+
+    assertHealed();
+  }
+
+  @Test
   void anOrderedDatabaseGetsNothingUntilEveryShardHasRequeued() {
     wards = new Wards(3, 4, 0);
     Runnable restore = wards.table.copy();

@@ -1,6 +1,7 @@
 package io.fencepost.core.rewind;
 
 import io.fencepost.core.base.Beat;
+import io.fencepost.core.courier.Courier;
 import io.fencepost.core.courier.ProgressLog;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
@@ -63,7 +64,8 @@ final class FailOvers {
       return;
     }
     Database database = queue.database();
-    if (queue.count() > 0 || queue.trims().count() > 0) {
+    // A shard's very first update may be tied to one that another shard's fail-over has lost.
+    if (Courier.mayHaveTies(database) || queue.count() > 0 || queue.trims().count() > 0) {
       Beat beat = Beat.ofDatabase(database.getId(), LOOK_NANOS);
       nextLookNanos = nowNanos + beat.nanosAfter(ports.otherShards().wallMicros());
       isBusy = true;

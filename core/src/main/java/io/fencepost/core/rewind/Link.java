@@ -45,6 +45,11 @@ final class Link {
     return reached <= held;
   }
 
+  /** Otherwise the queue has that update already. */
+  boolean awaits(long token) {
+    return token <= reached;
+  }
+
   /** What to queue for that kept update, if it comes next. */
   Optional<StoredQueueEntry> take(StoredQueueEntry kept) {
     long token = kept.getToken();

@@ -138,7 +138,9 @@ public final class Rewinder {
         report.setState(QueueReport.State.REWINDING);
       }
     }
-    return latest.getStage() == Stage.STAGE_UNSPECIFIED ? report : report.setRewind(latest).addAllPastRewinds(queue.rewinds().past());
+    return latest.getStage() == Stage.STAGE_UNSPECIFIED
+        ? report
+        : report.setRewind(latest).addAllPastRewinds(queue.rewinds().past());
   }
 
   private RewindPreview previewOf(Search.Outcome outcome) {

@@ -202,7 +202,7 @@ final class Search {
       for (StoredQueueEntry entry : Lists.reverse(kept.get(i).getEntriesList())) {
         Link link = links.of(entry.getEntity());
         if (link != null && isLacking.test(write(entry.getEntity(), entry.getToken()))) {
-          noteLacking(block);
+          noteLacking(block, link.awaits(entry.getToken()));
           link.take(entry).ifPresent(taken::add);
         }
       }
@@ -212,10 +212,13 @@ final class Search {
     found.accept(taken, () -> pause.goOn(mayStop ? this::finish : this::readPage));
   }
 
-  private void noteLacking(KeptBlock block) {
+  private void noteLacking(KeptBlock block, boolean isLost) {
     long millis = block.getConfirmedMs();
-    lack.setOldestMs(lack.getOldestMs() == 0 ? millis : Math.min(lack.getOldestMs(), millis))
-        .setNewestMs(Math.max(lack.getNewestMs(), millis));
+    // An update that an earlier rewind has queued again is not part of this loss.
+    if (isLost) {
+      lack.setOldestMs(lack.getOldestMs() == 0 ? millis : Math.min(lack.getOldestMs(), millis))
+          .setNewestMs(Math.max(lack.getNewestMs(), millis));
+    }
     calmBeforeMillis = Math.min(calmBeforeMillis, millis);
     hasAllBeforeRun &= block.getFirst() >= runFrom;
   }

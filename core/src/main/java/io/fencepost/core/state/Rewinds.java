@@ -1,6 +1,5 @@
 package io.fencepost.core.state;
 
-import java.util.List;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.ParkedChain;
@@ -13,6 +12,7 @@ import io.fencepost.protocol.RewindStep;
 import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.Write;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
 
 /** One queue's latest rewind, and the server that it takes its database for. */
@@ -86,7 +86,8 @@ public final class Rewinds {
     if (epoch.getTimeline() == 0 && !hasDealtWithLoss()) {
       return write;
     }
-    Write.Builder amended = write.toBuilder().setAfterRewind(hasDealtWithLoss() ? latest.getId() : 0);
+    Write.Builder amended =
+        write.toBuilder().setAfterRewind(hasDealtWithLoss() ? latest.getId() : 0);
     return (epoch.getTimeline() == 0 ? amended : amended.setEpoch(epoch)).build();
   }
 

@@ -209,7 +209,9 @@ public final class KeptFiles implements AutoCloseable {
   private void review() {
     write();
     reader.forgetOldListings();
-    writer.review(database -> heldUntilMillis.getOrDefault(database, now()) <= now(), budget.review(room.get(), writer.bytesOnDisk()));
+    writer.review(
+        database -> heldUntilMillis.getOrDefault(database, now()) <= now(),
+        budget.review(room.get(), writer.bytesOnDisk()));
     reports = settings.retainMillis() > 0 ? writer.report(listed) : List.of();
   }
 

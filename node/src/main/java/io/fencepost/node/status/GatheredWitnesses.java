@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * All shards' witnesses of one database. A witness stays true until a rewind, so a catch-up goes on with the last
- * ones while it asks again, and waits for a silent node only once. Thread-safe.
+ * All shards' witnesses of one database. A witness stays true until a rewind, so a catch-up goes on
+ * with the last ones while it asks again, and waits for a silent node only once. Thread-safe.
  */
 final class GatheredWitnesses {
   private static final long ASK_AGAIN_NANOS = 1_000_000_000L;
@@ -63,7 +63,8 @@ final class GatheredWitnesses {
         askedNanos = nowNanos;
       }
     }
-    boolean isUsable = !through(afterRewind, answered).isEmpty() && nowNanos - answeredAsOfNanos < USABLE_NANOS;
+    boolean isUsable =
+        !through(afterRewind, answered).isEmpty() && nowNanos - answeredAsOfNanos < USABLE_NANOS;
     return isUsable ? CompletableFuture.completedFuture(answered) : latest;
   }
 }

@@ -3,9 +3,9 @@ package io.fencepost.node.kept;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
-import io.fencepost.node.health.Room;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.KeptUpdates.Listing;
+import io.fencepost.node.health.Room;
 import io.fencepost.protocol.BlockContents;
 import io.fencepost.protocol.BlockPage;
 import io.fencepost.protocol.HashRange;
