@@ -1,6 +1,7 @@
 package io.fencepost.core.marks;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.LineageImage;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,11 @@ public final class MarkReadings {
 
   /** How long a vote waits for the databases, if no disk is in doubt. */
   private static final long GLANCE_NANOS = 2_000_000_000;
+
+  private static final Comparator<ShardMark> BY_PLACE =
+      Comparator.comparingLong(ShardMark::getHistory)
+          .thenComparingLong(ShardMark::getTerm)
+          .thenComparingLong(ShardMark::getIndex);
 
   /** What it takes to believe disks that no mark shows to be old. */
   public enum Proof {
@@ -92,12 +99,16 @@ public final class MarkReadings {
 
   /**
    * For an answer from an address that is not listed yet. Without a mark of this cluster, nothing
-   * shows that it is that database.
+   * shows that it is that database. It may be an old copy, so no mark that was seen goes back.
    */
   public void foundElsewhere(
       Database database, List<ShardMark> marks, long beganNanos, long nowNanos) {
     if (!marks.isEmpty()) {
-      Reading reading = new Reading(beganNanos, nowNanos, Optional.of(marks));
+      Map<Integer, ShardMark> furthest =
+          Stream.concat(marks.stream(), marksSeenIn(database))
+              .collect(toMap(ShardMark::getShard, mark -> mark, BinaryOperator.maxBy(BY_PLACE)));
+      Reading reading =
+          new Reading(beganNanos, nowNanos, Optional.of(List.copyOf(furthest.values())));
       latest.put(database.getId(), reading);
       latestAnswer.put(database.getId(), reading);
     }
@@ -197,10 +208,12 @@ public final class MarkReadings {
 
   /** Other shards' marks are places in other logs. A leader judges those. */
   private Optional<ShardMark> markOfAnyHistoryIn(Database database, Question question) {
+    return marksSeenIn(database).filter(mark -> mark.getShard() == question.shard()).findAny();
+  }
+
+  private Stream<ShardMark> marksSeenIn(Database database) {
     return Stream.ofNullable(latestAnswer.get(database.getId()))
-        .flatMap(answer -> answer.marks().orElseThrow().stream())
-        .filter(mark -> mark.getShard() == question.shard())
-        .findAny();
+        .flatMap(answer -> answer.marks().orElseThrow().stream());
   }
 
   private Optional<ShardMark> markIn(Database database, Question question) {

@@ -67,6 +67,17 @@ class MarkReadingsTest {
   }
 
   @Test
+  void anOldCopyAtANewAddressHidesNoMarkThatWasSeen() {
+    listed = List.of(RECORDS);
+    answer(RECORDS, mark(2, 9));
+
+    readings.foundElsewhere(RECORDS, List.of(mark(1, 20)), nowNanos, nowNanos);
+
+    assertThat(objection(1, 20).map(MarksReport::getUnreachedIn)).contains("records");
+    assertThat(objection(2, 9)).isEmpty();
+  }
+
+  @Test
   void aDatabaseThatWasPausedOrSilentEndsNoWaitAndIfAllWereOnlyAnOperatorDoes() {
     known.addPaused(RECORDS.getId());
     answer(RECORDS, mark(1, 1));
