@@ -33,6 +33,19 @@ With `independent_entities`, six lanes and batches of 12,000, the [lean transact
 
 With 1 ms of round trip, any transaction took about 30 ms however few its rows: nine or ten round trips, and the catalogue's queries, which are planned each time. A batch pays that two or three times in a row.
 
+On a virtual machine of 32 cores, the same program had 16 lanes, batches of 16,000, 100,000 rows and 1 ms of round trip. Each figure is one run of 3 or 4 s.
+
+| | rows a second | server, µs a row |
+| --- | --- | --- |
+| PostgreSQL, first version | 30,100, 33,200 | 137 |
+| PostgreSQL, with the host taking a core | 21,600 | 165 |
+| MariaDB, before its parts shared a statement, with the host taking 0.8 cores | 21,200, 20,400 | 360 |
+| MariaDB, after | 28,200 | 246 |
+
+The aim of 60,000 is missed. Of MariaDB's 550 ms for a batch, the lanes took 390 and the ordered pass 160, for 400 updates. The server's time for a row is about twice that of six lanes on four cores, for a reason that was not found.
+
+**No run has shown `peak-ward.json` to hold.** The only two with the second round lost 3 and 5 cores to their host, fell behind, and were ended without a verdict. Their preloads admitted 2,500 to 4,000 patients a second.
+
 ## The options
 
 | option | why not |
