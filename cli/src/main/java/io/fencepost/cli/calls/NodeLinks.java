@@ -307,7 +307,7 @@ public final class NodeLinks implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     channels.values().forEach(ManagedChannel::shutdownNow);
   }
 }
