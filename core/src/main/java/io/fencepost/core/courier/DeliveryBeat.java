@@ -33,7 +33,7 @@ final class DeliveryBeat {
   Beat at(double writesPerSecond) {
     for (int beats : BEATS_A_PERIOD) {
       long periodNanos = usual.periodNanos() / beats;
-      if (writesPerSecond * periodNanos / 1e9 >= LEAST_WRITES_A_BATCH
+      if (writesPerSecond * periodNanos / 1e9 >= io.fencepost.core.base.Knobs.busy
           && latencyNanos <= MOST_BEATS_AN_ANSWER * periodNanos) {
         return new Beat(periodNanos, usual.offsetNanos());
       }

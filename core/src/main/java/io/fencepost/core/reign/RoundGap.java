@@ -18,6 +18,6 @@ record RoundGap(long usualNanos) {
 
   /** One that is in flight shows that the shard is busy, so the next is likely to get company. */
   long nanosBehindAnother(long roundNanos) {
-    return Math.max(usualNanos, nanosFor(roundNanos));
+    return Math.max(io.fencepost.core.base.Knobs.gap * 1000L, nanosFor(roundNanos));
   }
 }

@@ -224,8 +224,13 @@ public final class Loop implements Executor, Gauges.Worker {
   private void run() {
     try {
       while (!netty.isTerminated()) {
+        long beganNanos = System.nanoTime();
         sleepAndRead();
         turn();
+        long leftNanos = beganNanos + io.fencepost.core.base.Knobs.turn * 1000L - 50_000 - System.nanoTime();
+        if (wokenCount == 0 && leftNanos > 0) {
+          java.util.concurrent.locks.LockSupport.parkNanos(leftNanos);
+        }
       }
     } finally {
       ended.complete(null);
