@@ -50,6 +50,11 @@ final class Appender {
     return bytes == 0 || bytes + length <= Segment.FULL_BYTES;
   }
 
+  /** Whether the next row would cause a flush anyway. */
+  boolean hasFullStep() {
+    return bufferedBytes >= Pace.STEP_BYTES;
+  }
+
   /** Returns the row's place, where it can be read after the next flush. */
   long append(Row row) throws IOException {
     makeRoomFor(row.length());
@@ -106,7 +111,7 @@ final class Appender {
   }
 
   private void makeRoomFor(int length) throws IOException {
-    if (bufferedBytes >= Pace.STEP_BYTES || bufferedBytes + length > buffer.length) {
+    if (hasFullStep() || bufferedBytes + length > buffer.length) {
       flush();
       buffer = length <= BUFFERS.get().length ? BUFFERS.get() : new byte[length];
     }

@@ -57,6 +57,10 @@ final class RecordWriter {
   void write(Memtable memtable) throws IOException {
     for (Map.Entry<Fingerprint, Change> each : memtable.changes()) {
       write(each.getKey(), each.getValue());
+      // After each step, while those keys' slots are still in the processor's cache.
+      if (filling != null && filling.hasFullStep()) {
+        flushAndIndex();
+      }
     }
     flushAndIndex();
   }
