@@ -201,8 +201,9 @@ final class ClusterSetup {
     if (spec.replicas() != ClusterSpec.USUAL_REPLICAS) {
       command.add("--replicas=" + spec.replicas());
     }
-    if (spec.shards() > 0) {
-      command.add("--shards=" + spec.shards());
+    int shards = Integer.getInteger("fencepost.bench.shards", spec.shards());
+    if (shards > 0) {
+      command.add("--shards=" + shards);
     }
     writeArguments(INIT, INIT_OPTIONS, command);
   }
