@@ -43,3 +43,43 @@ So the log reached back between 14 and 54 s, by arithmetic, and the node needed 
 | Let the returning node judge its own disk | It has no callers, and no memory of what is usual. On a disk of its own it should go at full speed |
 | Heed any one strained peer | Among many nodes one always is, so copies would always be at their slowest. This is by reasoning |
 | Let followers stop before leaders when the memtables fill | Under a lasting overload followers would fall behind without bound, and a failover would take minutes. It was not built |
+
+## Afterwards: the disk is full without any fault
+
+The next runs were of `e73b1a43` and one small fix, with six shards, the stand-ins in one process, kept updates, and warm-ups of 10 to 20 s. Each is one run, with the same counters (COMMIT_OF_PROBES).
+**The host took 2.5 to 7.5 cores in all but one, so they do not compare with the runs above, and the gain of changes 2 to 4 is not measured.** They still show what runs short.
+
+| workload | verdict | failed | cores stolen | what happened |
+| --- | --- | --- | --- | --- |
+| `node-loss` | `too_many_failures` | 127,233 | 3.6 | Every shard served after 0.8 s. Nothing was copied, and the node was sent 12 to 87 MB a second. Waits passed 2 s before it was sent anything, as the host took 3 to 6 cores from two full nodes |
+| `peak-backup` | no backup finished in 72 s | over 107,000 | about 3 | The disk was in a slow spell before the backup began. Each node lent 4 to 35 MB a second |
+| `power-cut` | `too_many_failures` | 611,000, most of them excused | 2.5 | A queue stood before the cut. See below |
+| `sick-leader`, with 1,000,000 entities | `too_many_failures` | 3,942 | 4.1 | The node gave up its shards after 3.4 s, and took them back once. Each of the two waves began with a slow spell |
+| `convoy`, without its preload | clean | 0 | 0.11 | The others' p99 was 11 ms before, 649 beside the lockers and 2,845 beside the patches. There were two slow spells |
+| `peak-city` | `too_many_failures` | 656 | 7.5 | It was not looked into |
+
+`outage-short` and `peak-campus` were not run.
+
+This time the machine's written bytes were counted too. **Its disk takes up to 980 MB a second for some seconds, and then holds at 350 to 450, with syncs of 30 to 60 ms.** The peak alone wrote 430 to 760, for 35 MB of log a second.
+The convoy had such spells on a quiet host, with no copy, backup or catching up. So on this machine there is no time to spare, and `SpareTime` stood at its floor in each spell. What stands in the way is the bytes written for each update.
+
+In every spell, leaders' lanes stood still again. The record writers synced every 256 KiB, so at 50 ms a sync their four threads wrote 20 MB a second at most. A writer that is behind now writes more for each sync, the longer that takes.
+SLOW_DISK_FIGURES
+
+**A wrong guess:** that the backup command should sync every MiB, to spare a disk that it shares. In the spells that held it to 17 to 22 MB a second from each node. It now syncs every 4 MiB, as a copy does. That has not run at the peak.
+
+## A start after a power cut
+
+These are seconds after the power's return, in that run, with 1,000,000 entities. The target is 6.
+
+| the JVM runs our code | begins to read the log | listens | has read the log | has loaded its snapshots | serves |
+| --- | --- | --- | --- | --- | --- |
+| 1.3 | 3.6 | 4.5 | 5.4 | 9.4 | 12.2 to 14.2 |
+
+The log is now read while the API starts, which hides about a second, and the command line loads only the command that is named. Before the log come about 5,000 classes, which an archive of classes should halve. That was not tried.
+Loading used only about two cores. Replay is no longer the largest part, since it starts at most 64 MiB back.
+
+## Left open
+
+- **A client that is short of processors** still takes more grants than it can use within their leases. Each such run costs a lease of 2 s, so a pause between runs would gain little. It needs a bound on open turns, which must not count those that only wait for a lock.
+- **When the disks are full,** commits that are refused as `BUSY` are repeated outside the retry budget. In a run that filled its disk by mistake, each node read 130,000 to 180,000 requests a second.

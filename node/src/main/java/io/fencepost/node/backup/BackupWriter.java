@@ -47,7 +47,7 @@ public final class BackupWriter implements AutoCloseable {
       Pattern.compile("lock|files|incoming|lost\\+found|" + BackupFolder.MANIFESTS);
 
   /** The folder may share a disk with a node, whose log would wait behind a longer sync. */
-  private static final int MOST_UNSYNCED_BYTES = 1 << 20;
+  private static final int MOST_UNSYNCED_BYTES = 4 << 20;
 
   /** Gives a file's next bytes. */
   public interface Source {

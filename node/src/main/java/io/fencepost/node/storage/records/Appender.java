@@ -1,5 +1,6 @@
 package io.fencepost.node.storage.records;
 
+import com.google.common.primitives.Longs;
 import io.fencepost.node.storage.records.Rows.Row;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,6 +18,15 @@ final class Appender {
   private static final ThreadLocal<byte[]> BUFFERS =
       ThreadLocal.withInitial(() -> new byte[2 * Pace.STEP_BYTES]);
 
+  /**
+   * Urgent work takes so many steps for each sync, one for every 3 ms that the last sync took. On a
+   * disk whose syncs take 50 ms, a thread would otherwise write only 5 MB a second, and every shard
+   * would wait for that (journal/spare-time.md).
+   */
+  private static final int MOST_STEPS_A_SYNC = 16;
+
+  private static final long SYNC_NANOS_A_STEP = 3_000_000;
+
   private static final byte[] NO_BUFFER = {};
 
   final Segment segment;
@@ -31,9 +41,10 @@ final class Appender {
   private int bufferedBytes;
   private int writtenBytes;
   private int syncedBytes;
+  private long stepsASync = 1;
 
   /**
-   * @param urgent while it is true, there are no pauses
+   * @param urgent while it is true, there are no pauses, and a slow disk gets fewer syncs
    */
   Appender(
       Segment segment, SegmentFiles files, Pace pace, long expectedBytes, BooleanSupplier urgent) {
@@ -71,7 +82,7 @@ final class Appender {
       int written = file().write(ByteBuffer.wrap(buffer, done, step), writtenBytes);
       done += written;
       writtenBytes += written;
-      if (writtenBytes - syncedBytes >= Pace.STEP_BYTES) {
+      if (writtenBytes - syncedBytes >= stepsASync * Pace.STEP_BYTES) {
         sync();
       }
     }
@@ -90,10 +101,14 @@ final class Appender {
   }
 
   private void sync() throws IOException {
-    if (!urgent.getAsBoolean()) {
+    boolean isUrgent = urgent.getAsBoolean();
+    if (!isUrgent) {
       pace.awaitTurn();
     }
+    long beganNanos = System.nanoTime();
     file().force(false);
+    long steps = isUrgent ? (System.nanoTime() - beganNanos) / SYNC_NANOS_A_STEP : 1;
+    stepsASync = Longs.constrainToRange(steps, 1, MOST_STEPS_A_SYNC);
     syncedBytes = writtenBytes;
   }
 
