@@ -23,7 +23,7 @@ final class Appender {
    * disk whose syncs take 50 ms, a thread would otherwise write only 5 MB a second, and every shard
    * would wait for that (journal/spare-time.md).
    */
-  private static final int MOST_STEPS_A_SYNC = 16;
+  private static final int MOST_STEPS_A_SYNC = Integer.getInteger("step", 16);
 
   private static final long SYNC_NANOS_A_STEP = 3_000_000;
 
