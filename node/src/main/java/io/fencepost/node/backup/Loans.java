@@ -97,6 +97,7 @@ public final class Loans implements AutoCloseable {
     // Once its loan has ended, a file may be used again for other data.
     renew(request.getLoan());
     pace.accept(part.remaining());
+    io.fencepost.raft.Probe.add("lent", part.remaining());
     return UnsafeByteOperations.unsafeWrap(part);
   }
 

@@ -75,7 +75,7 @@ public final class SpareTime {
         own.getBusy() && isUnusual((long) own.getDiskMicros() + own.getLinksMicros());
     long busyPeers = peers.stream().filter(Figures::getBusy).count();
     long strainedPeers = peers.stream().filter(Figures::getStrained).count();
-    long rate = bytesPerSecond;
+    long rate = bytesPerSecond; io.fencepost.raft.Probe.max("Mspare", rate >> 20); io.fencepost.raft.Probe.add("strained", strained ? 1 : 0);
     if (strained || (strainedPeers > 0 && 2 * strainedPeers >= busyPeers)) {
       bytesPerSecond = Math.max(LEAST_BYTES_PER_SECOND, rate / 2);
     } else if (own.getBusy() || busyPeers > 0) {

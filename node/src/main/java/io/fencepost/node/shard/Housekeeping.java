@@ -85,6 +85,7 @@ final class Housekeeping {
   private void saveSnapshot(
       Supplier<ShardImage> image, Path folder, CompletableFuture<Void> saved) {
     bytesSinceSnapshot = 0;
+    io.fencepost.raft.Probe.add("snaps", 1);
     Runnable rest = store.beginSnapshot(image, folder);
     CompletableFuture<Void> founded =
         CompletableFuture.allOf(childrenFounded, node.kept.whenWritten());
