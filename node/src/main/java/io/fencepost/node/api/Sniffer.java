@@ -64,10 +64,6 @@ final class Sniffer extends ChannelInboundHandlerAdapter {
     Supplier<ChannelHandler> wire = () -> new WireExchange(exchanges, name, context.channel());
     context
         .pipeline()
-        .addLast(
-            exchanges
-                .nextLoop()
-                .<ChannelHandler>map(loop -> new Relocation(loop, wire, exchanges.roomToArrive()))
-                .orElseGet(wire));
+        .addLast(new Relocation(exchanges.nextLoop(), wire, exchanges.roomToArrive()));
   }
 }

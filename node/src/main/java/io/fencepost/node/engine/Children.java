@@ -1,7 +1,6 @@
 package io.fencepost.node.engine;
 
 import io.fencepost.node.charter.Histories;
-import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.Splits;
 import io.fencepost.protocol.Split;
 import io.fencepost.raft.Founding;

@@ -2,7 +2,6 @@ package io.fencepost.node.engine;
 
 import io.fencepost.node.disk.NoteFile;
 import io.fencepost.node.disk.Notes;
-import io.fencepost.node.log.LogListener;
 import java.util.concurrent.TimeUnit;
 
 /**

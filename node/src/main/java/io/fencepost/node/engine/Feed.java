@@ -3,7 +3,6 @@ package io.fencepost.node.engine;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.fencepost.node.log.LogListener;
 import io.fencepost.node.loop.Duty;
 import io.fencepost.node.loop.Stage;
 import io.fencepost.raft.Entry;

@@ -3,7 +3,6 @@ package io.fencepost.node.engine;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.fencepost.node.charter.Charters;
-import io.fencepost.node.log.LogListener;
 import io.fencepost.raft.Envelope;
 import io.fencepost.raft.Start;
 import io.fencepost.raft.StoredReplica;

@@ -1,6 +1,5 @@
 package io.fencepost.node.engine;
 
-import io.fencepost.node.log.LogListener;
 import io.fencepost.protocol.Fitness;
 import io.fencepost.raft.Acknowledged;
 import io.fencepost.raft.Members;

@@ -1,7 +1,6 @@
 package io.fencepost.node.engine;
 
 import com.google.protobuf.ByteString;
-import io.fencepost.node.log.LogListener;
 import io.fencepost.node.loop.Duty;
 import io.fencepost.node.loop.Stage;
 import io.fencepost.raft.Doubt;

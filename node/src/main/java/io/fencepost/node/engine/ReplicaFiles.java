@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import io.fencepost.node.base.FailedReadException;
 import io.fencepost.node.disk.Snapshots;
 import io.fencepost.node.health.FailureLatch;
-import io.fencepost.node.log.LogListener;
 import io.fencepost.raft.Snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -9,7 +9,6 @@ import io.fencepost.node.base.FailedReadException;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Participation;
-import io.fencepost.node.log.LogListener;
 import io.fencepost.node.loop.Duty;
 import io.fencepost.node.loop.Stage;
 import io.fencepost.protocol.ShardLayout;
@@ -64,7 +63,7 @@ final class ReplicaHost implements RaftHost {
   final RaftReplica replica;
 
   private final FailureLatch latch;
-  private final HostedLog log;
+  private final ReplicatedLog log;
   private final MarkWait marks;
   private final ClockNote clock;
   private final Duty ticking;
@@ -88,7 +87,7 @@ final class ReplicaHost implements RaftHost {
     latch = node.health().latch();
     participation = new Participation(group, latch);
     ticking = duty(Stage.TICKS, this::tick);
-    log = new HostedLog(this);
+    log = new ReplicatedLog(this);
     feed = new Feed(this);
     files = new ReplicaFiles(this);
     saver = new SnapshotSaver(this);
@@ -105,7 +104,7 @@ final class ReplicaHost implements RaftHost {
 
   // For any thread.
 
-  HostedLog log() {
+  ReplicatedLog log() {
     return log;
   }
 

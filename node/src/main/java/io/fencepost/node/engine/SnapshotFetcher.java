@@ -1,7 +1,6 @@
 package io.fencepost.node.engine;
 
 import com.google.common.base.Throwables;
-import io.fencepost.node.log.LogListener;
 import io.fencepost.node.transport.CopyException;
 import io.fencepost.raft.NodeId;
 import io.fencepost.raft.Snapshot;

@@ -7,7 +7,6 @@ import io.fencepost.node.base.Fatal;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.disk.Found;
-import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.SoleReplica;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ShardLayout;

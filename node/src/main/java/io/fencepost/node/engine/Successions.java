@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Striped;
 import io.fencepost.node.base.DamagedDataException;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.charter.Histories;
-import io.fencepost.node.log.LogListener;
 import io.fencepost.node.log.Wanted;
 import io.fencepost.node.salvage.SetAside;
 import io.fencepost.node.salvage.StoppedLog;

@@ -2,7 +2,7 @@ package io.fencepost.node.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.node.engine.ReplicatedLog;
 import io.fencepost.node.routing.Peers;
 import io.fencepost.node.routing.Router;
 import io.fencepost.protocol.AdminGrpc;

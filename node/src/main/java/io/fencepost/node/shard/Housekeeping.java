@@ -3,7 +3,7 @@ package io.fencepost.node.shard;
 import io.fencepost.core.Shard;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.core.state.Backlog;
-import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.node.engine.ReplicatedLog;
 import io.fencepost.node.loop.Lane;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.ShardImage;

@@ -1,7 +1,7 @@
 package io.fencepost.node.shard;
 
 import io.fencepost.core.port.Marks;
-import io.fencepost.node.log.ReplicatedLog;
+import io.fencepost.node.engine.ReplicatedLog;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.ShardMark;

@@ -91,8 +91,8 @@ class RelocationTest {
   private static Host nodeOn(Loops loops, Set<Optional<Loop>> servedOn) {
     return new UnfoundedNode() {
       @Override
-      public Optional<Loops> loops() {
-        return Optional.of(loops);
+      public Loops loops() {
+        return loops;
       }
 
       @Override

@@ -1,5 +1,8 @@
 package io.fencepost.node.api;
 
+import io.fencepost.node.backup.Backups;
+import io.fencepost.node.health.Watchdog;
+import io.fencepost.node.loop.Loops;
 import io.fencepost.node.placement.Placement;
 import io.fencepost.node.routing.Router;
 import io.fencepost.node.traffic.Sampler;
@@ -14,6 +17,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** Answers every request at once, with NOT_LEADER. */
 class UnfoundedNode implements Host {
+  private static final Loops LOOPS = new Loops(1, new Watchdog());
+
+  @Override
+  public Loops loops() {
+    return LOOPS;
+  }
+
+  @Override
+  public Backups backups() {
+    throw new UnsupportedOperationException("It has no data folder");
+  }
+
   @Override
   public Sampler sampler() {
     return new Sampler(System::nanoTime);

@@ -127,7 +127,7 @@ final class LocalEngines implements AutoCloseable {
   }
 
   ReplicaHost hostOn(String node) {
-    return ((HostedLog) on(node).log).host();
+    return on(node).log.host();
   }
 
   ReplicaReport report(String node) {

@@ -64,7 +64,7 @@ class MissedChildTest {
     confirm(Charter.getDefaultInstance());
     Words first = new Words();
     openChild(first);
-    ReplicaHost host = ((HostedLog) first.log).host();
+    ReplicaHost host = first.log.host();
     LocalEngines.eventually().until(() -> !host.inspect(raft -> raft.awaitsSync()));
     nodes.stop("d");
     nodes.wipe("d");
@@ -89,6 +89,6 @@ class MissedChildTest {
   private Role openChild(Words state) throws IOException {
     Engine engine = nodes.engineOn("d");
     engine.markNeverHeld(CHILD.getId(), root);
-    return ((HostedLog) engine.open(CHILD, root, false, state)).host().status().role();
+    return engine.open(CHILD, root, false, state).host().status().role();
   }
 }

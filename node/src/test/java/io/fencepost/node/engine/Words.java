@@ -3,8 +3,6 @@ package io.fencepost.node.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.fencepost.node.log.LogListener;
-import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.raft.Doubt;
 import io.fencepost.raft.Glance;
 import io.fencepost.raft.Position;

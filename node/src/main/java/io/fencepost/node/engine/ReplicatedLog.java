@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.fencepost.node.health.Participation;
-import io.fencepost.node.log.ReplicatedLog;
 import io.fencepost.node.log.Splits;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaReport;
@@ -17,15 +16,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** One replica, as the rest of the node sees it. Any thread may call it. */
-final class HostedLog implements ReplicatedLog {
+/**
+ * One replica of one group's log, as the rest of the node sees it. Any thread may call it, and no
+ * call waits for a disk or a peer.
+ */
+public final class ReplicatedLog {
   /** A majority has confirmed the leader of that term, in a round begun after that time. */
   private record Touch(long term, long askedNanos) {}
 
   private final ReplicaHost host;
   private volatile Touch touch = new Touch(-1, 0);
 
-  HostedLog(ReplicaHost host) {
+  ReplicatedLog(ReplicaHost host) {
     this.host = host;
   }
 
@@ -33,12 +35,21 @@ final class HostedLog implements ReplicatedLog {
     return host;
   }
 
-  @Override
+  /**
+   * Appends the entry, but only if this replica still leads in that term. Proposals from one thread
+   * keep their order. If the entry is committed, every replica's {@link LogListener#committed} gets
+   * it. If the engine gives up on it, which leaves its fate unknown, {@link
+   * LogListener#stoppedLeading} follows.
+   */
   public void propose(long term, byte[] entry) {
     onLoop(() -> host.replica.propose(term, UnsafeByteOperations.unsafeWrap(entry)));
   }
 
-  @Override
+  /**
+   * Runs {@code confirmed}, on any thread, once a majority has accepted this replica as the leader
+   * of that term in a round begun after this call. No clock takes part. Otherwise {@link
+   * LogListener#stoppedLeading} follows.
+   */
   public void confirm(long term, Runnable confirmed) {
     if (isInTouch()) {
       onLoop(() -> host.replica.confirm(term, confirmed));
@@ -54,53 +65,81 @@ final class HostedLog implements ReplicatedLog {
   }
 
   /**
-   * An idle group sends nothing, so its last answer may be old. But a leader steps down once it
-   * misses its majority. So one confirmation holds for as long as the loop does not stand still.
+   * Whether it leads, and has its majority. An idle group sends nothing, so its last answer may be
+   * old. But a leader steps down once it misses its majority. So one confirmation holds for as long
+   * as the loop does not stand still.
    */
-  @Override
   public boolean isInTouch() {
     Touch last = touch;
     return last.term() == host.feed.ledTerm() && host.crew.hasTurnedSince(last.askedNanos());
   }
 
-  @Override
+  /**
+   * The state that is built from this log is damaged, or cannot be read. The replica falls silent,
+   * and {@link LogListener#closed} follows.
+   */
   public void reopen(Throwable why) {
     host.closeFor(new Damage(why, false));
   }
 
-  @Override
+  /** Starts a snapshot unless one is under way. The log is cut once it is done. */
   public void snapshot() {
     host.saver.request();
   }
 
-  @Override
+  /**
+   * Takes the next step towards those voters, if this replica leads and none is under way. Call it
+   * again and again, at whoever leads, until it is done. The present voters call a move off.
+   *
+   * @param voters at most one is new. If the leader is left out, the first that can takes over.
+   */
   public CompletableFuture<ReshapeResponse> moveTowards(List<String> voters) {
     return new Mover(host).moveTowards(voters);
   }
 
-  @Override
+  /**
+   * The voters for a split record that is proposed next, a suspended one among them. Empty unless
+   * this replica leads, with no learner and no change under way. A move may still get into the log
+   * before the record.
+   */
   public Optional<List<Member>> votersForSplit() {
     return new Mover(host).votersForSplit();
   }
 
-  @Override
+  /** The same split on those voters, of whom the suspended ones are so in the child too. */
+  public Optional<Split> onOwnVoters(Split split) {
+    return votersForSplit()
+        .map(
+            voters ->
+                split.toBuilder()
+                    .clearVoters()
+                    .clearSuspended()
+                    .addAllVoters(voters)
+                    .addAllSuspended(report().getSuspendedList())
+                    .build());
+  }
+
+  /**
+   * Whether that entry has exactly the split's members, with no learner and no joint configuration.
+   * Every replica says the same. Call it only from {@link LogListener#committed} of that entry.
+   */
   public boolean hasMembersAt(long index, Split split) {
     Snapshot replayed = host.replica.replayed();
     checkState(replayed.index() == index, "Entry %s is not the one being replayed.", index);
     return replayed.configuration().members().equals(Splits.membersOf(split));
   }
 
-  @Override
+  /** A later history has a higher id, and its terms begin anew. */
   public long history() {
     return host.history();
   }
 
-  @Override
+  /** Whether the node's health lets this replica take part, and on what terms. */
   public Participation participation() {
     return host.participation;
   }
 
-  @Override
+  /** The leader, as far as this replica knows. Only ever a hint. */
   public Optional<ShardLeader> leader() {
     ReplicaStatus status = host.status();
     return Optional.ofNullable(status.leader())
@@ -114,7 +153,7 @@ final class HostedLog implements ReplicatedLog {
                     .build());
   }
 
-  @Override
+  /** Everything but {@code replayed_index} and {@code leading}. */
   public ReplicaReport report() {
     return Reports.of(host);
   }

@@ -1,4 +1,4 @@
-package io.fencepost.node.log;
+package io.fencepost.node.engine;
 
 import io.fencepost.node.loop.Lane;
 import io.fencepost.protocol.Charter;
@@ -34,12 +34,10 @@ public interface Logs extends AutoCloseable {
   void adopt(Charter newer);
 
   /** Whether it has a use for {@link #charterConfirmed}. */
-  default boolean wantsConfirmedCharter() {
-    return false;
-  }
+  boolean wantsConfirmedCharter();
 
   /** At some time since this start, the cluster had no later charter than that one. */
-  default void charterConfirmed(Charter charter) {}
+  void charterConfirmed(Charter charter);
 
   /**
    * Adds a listener that hears, again and again, of each group whose members count on a replica

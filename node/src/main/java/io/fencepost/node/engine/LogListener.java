@@ -1,4 +1,4 @@
-package io.fencepost.node.log;
+package io.fencepost.node.engine;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.node.base.DamagedDataException;
@@ -41,10 +41,7 @@ public interface LogListener {
    */
   void stoppedLeading();
 
-  /**
-   * What {@link ReplicatedLog#leader} says has changed. An engine whose lanes tick all the time may
-   * leave it out.
-   */
+  /** What {@link ReplicatedLog#leader} says has changed. */
   default void leaderChanged() {}
 
   /**
