@@ -139,13 +139,14 @@ public final class RaftReplica {
    * The files of what {@link #replayed} described are synced, so the log may let go of its entries.
    * A leader keeps those since the previous snapshot that a follower still needs.
    *
-   * @param keepsTail whether to keep all since the previous snapshot, for a peer that is away
+   * @param cutIndex the last entry that may go. Later ones stay for a peer that is away. To cut
+   *     more of them, call it again with the same snapshot.
    */
-  public void snapshotSaved(Snapshot snapshot, boolean keepsTail) {
+  public void snapshotSaved(Snapshot snapshot, long cutIndex) {
     if (snapshot.index() >= store.snapshotIndex() && snapshot.index() <= replay.index()) {
       long needed = leader == null ? Long.MAX_VALUE : leader.lowestAlive(Progress::matchIndex);
-      long baseIndex = keepsTail ? 0 : Math.min(needed, snapshot.index());
-      store.compact(snapshot, Math.max(store.snapshotIndex(), baseIndex));
+      long mostIndex = Math.max(store.snapshotIndex(), Math.min(needed, snapshot.index()));
+      store.compact(snapshot, Math.max(store.log.base().index(), Math.min(cutIndex, mostIndex)));
     }
   }
 

@@ -76,7 +76,7 @@ final class Actor implements RaftHost {
   void takeSnapshot() {
     Snapshot snapshot = replica.replayed();
     stage.snapshots.put(snapshot, List.copyOf(replayed));
-    replica.snapshotSaved(snapshot, /* keepsTail= */ false);
+    replica.snapshotSaved(snapshot, snapshot.index());
   }
 
   int recordsStored() {

@@ -3,7 +3,7 @@ package io.fencepost.node.disk;
 import io.fencepost.node.health.Room;
 import io.fencepost.raft.log.SegmentedLog;
 import java.io.IOException;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -23,12 +23,18 @@ record LogUpkeep(SegmentedLog log, int segmentBytes, Supplier<Room> room, Boolea
   /** Between two steps of zeros, so that the log's own syncs never queue behind many. */
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** Returns the groups that should take a snapshot, since they hold the log above its budget. */
-  Set<Integer> keepWithinBudget() throws IOException {
+  /** The budget has room for the file that has just fallen free, and the one that is used next. */
+  private static final int SPARE_FILES = 2;
+
+  /**
+   * Returns up to which entry each group should cut its log. Only the oldest files go, so that a
+   * node which was away can be sent all that the budget holds, and need not copy its shards.
+   */
+  Map<Integer, Long> keepWithinBudget() throws IOException {
     long usableBytes = room.get().spareBytes() + log.bytes();
     long budgetBytes = Math.min(MOST_BYTES, (long) (usableBytes * SHARE_OF_ROOM));
     log.keepSparesWithin(budgetBytes);
-    return log.bytes() > budgetBytes ? log.shardsHoldingOldestSegment() : Set.of();
+    return log.cutsToKeepOnly(budgetBytes - (long) SPARE_FILES * segmentBytes);
   }
 
   /** A log that is hardly written stays small, and so does one on a disk that is nearly full. */

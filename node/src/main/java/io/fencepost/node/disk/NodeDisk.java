@@ -41,7 +41,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -82,7 +81,7 @@ public final class NodeDisk implements AutoCloseable {
   private final ScheduledExecutorService upkeep =
       Executors.newSingleThreadScheduledExecutor(daemons("log-upkeep"));
   private volatile LongConsumer onSynced = ticket -> {};
-  private volatile IntConsumer onSnapshotWanted = group -> {};
+  private volatile BiConsumer<Integer, Long> onCutWanted = (group, index) -> {};
   private volatile BiConsumer<Integer, DamagedDataException> onDamage = (group, damage) -> {};
   private volatile long syncedTicket;
   private volatile boolean closed;
@@ -222,8 +221,9 @@ public final class NodeDisk implements AutoCloseable {
     onSynced = listener;
   }
 
-  public void whenSnapshotWanted(IntConsumer listener) {
-    onSnapshotWanted = listener;
+  /** The listener hears, again and again, up to which entry a group should cut its log. */
+  public void whenCutWanted(BiConsumer<Integer, Long> listener) {
+    onCutWanted = listener;
   }
 
   /** For damage that the log comes upon by itself. */
@@ -307,9 +307,9 @@ public final class NodeDisk implements AutoCloseable {
   private void keepUp() {
     try {
       if (!hasStopped()) {
-        Set<Integer> holding = files.keepWithinBudget();
-        holding.forEach(onSnapshotWanted::accept);
-        stragglers.review(holding);
+        Map<Integer, Long> cuts = files.keepWithinBudget();
+        cuts.forEach(onCutWanted);
+        stragglers.review(cuts.keySet());
         files.prepareNextFile();
       }
     } catch (IOException | RuntimeException | Error e) {

@@ -43,7 +43,7 @@ final class SnapshotSaver {
   private final LongAdder lentParts = new LongAdder();
   private volatile boolean wanted;
   private volatile boolean stateWantsOne;
-  private volatile boolean diskWantsRoom;
+  private volatile long cutIndex;
   private volatile boolean underWay;
   private volatile boolean cutForRoom;
   private volatile long lentIndex;
@@ -70,11 +70,9 @@ final class SnapshotSaver {
     }
   }
 
-  /**
-   * Lets go of the log's oldest entries, with a new snapshot if need be. Any thread may call it.
-   */
-  void freeLog() {
-    diskWantsRoom = true;
+  /** Lets go of the entries up to that, with a new snapshot if need be. Any thread may call it. */
+  void freeLog(long index) {
+    cutIndex = index;
     want();
   }
 
@@ -103,20 +101,20 @@ final class SnapshotSaver {
       looking.wakeIn(LOOK_AGAIN.toNanos());
       return;
     }
-    boolean keepsTail = !diskWantsRoom;
-    diskWantsRoom = false;
     Snapshot latest = host.state().snapshot();
-    long replayedIndex = host.replica.status().replayedIndex();
-    if (!keepsTail && latest != null && host.state().base().index() < latest.index()) {
-      host.now(raft -> raft.snapshotSaved(latest, false));
-    } else if (replayedIndex > host.snapshotIndex() || isRenewalDue()) {
+    if (latest != null && host.state().base().index() < Math.min(cutIndex, latest.index())) {
+      host.now(raft -> raft.snapshotSaved(latest, cutIndex));
+    }
+    boolean isWanted = stateWantsOne || cutIndex > host.snapshotIndex();
+    if ((isWanted && host.replica.status().replayedIndex() > host.snapshotIndex())
+        || isRenewalDue()) {
       stateWantsOne = false;
       underWay = true;
       host.files.inTurn(
           "Could not begin a snapshot",
           () -> {
             Path draft = host.node.snapshots().draft(host.group);
-            host.run(raft -> save(listener, draft, keepsTail));
+            host.run(raft -> save(listener, draft));
           });
     }
     wanted = false;
@@ -130,7 +128,7 @@ final class SnapshotSaver {
     return stateWantsOne && host.snapshotIndex() > 0;
   }
 
-  private void save(LogListener listener, Path draft, boolean keepsTail) {
+  private void save(LogListener listener, Path draft) {
     if (!isCurrent(listener)
         || host.feed.isLoading()
         || host.replica.status().replayedIndex() < host.snapshotIndex()) {
@@ -143,7 +141,7 @@ final class SnapshotSaver {
         .whenComplete(
             (saved, failure) -> {
               if (failure == null) {
-                host.run(raft -> keep(listener, draft, snapshot, keepsTail));
+                host.run(raft -> keep(listener, draft, snapshot));
               } else if (Throwables.getRootCause(failure) instanceof CancellationException) {
                 giveUp(draft);
               } else {
@@ -152,7 +150,7 @@ final class SnapshotSaver {
             });
   }
 
-  private void keep(LogListener listener, Path draft, Snapshot snapshot, boolean keepsTail) {
+  private void keep(LogListener listener, Path draft, Snapshot snapshot) {
     if (!isCurrent(listener)) {
       giveUp(draft);
       return;
@@ -163,7 +161,7 @@ final class SnapshotSaver {
     Consumer<RaftReplica> cut =
         raft -> {
           if (isCurrent(listener)) {
-            raft.snapshotSaved(snapshot, keepsTail);
+            raft.snapshotSaved(snapshot, Math.max(cutIndex, host.snapshotIndex()));
           }
           underWay = false;
         };

@@ -217,7 +217,7 @@ class NodeDiskTest {
     local.storeEntries(0, 2, 2);
     local.storeEntries(1, 2, 2);
     local.store(2, state(2, 2));
-    disk.whenSnapshotWanted(asked::add);
+    disk.whenCutWanted((group, index) -> asked.add(group));
     writeAndCut(disk, 1, 2_000, new AtomicLong(1), new AtomicLong());
     Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> asked.contains(0));
     assertThat(asked).as("group 2 has no entries").doesNotContain(2);

@@ -94,8 +94,10 @@ final class Index {
     return shards.values().stream().mapToLong(ShardIndex::bytes).sum();
   }
 
-  Set<Integer> shardsNeeding(Segment segment) {
-    return ImmutableSortedSet.copyOf(
-        Maps.filterValues(shards, shard -> shard.needs(segment)).keySet());
+  /** For each shard that needs that segment or an older one, its last entry in those. */
+  Map<Integer, Long> lastEntriesUpTo(Segment segment) {
+    Map<Integer, Long> last = new TreeMap<>();
+    shards.forEach((id, shard) -> shard.lastIndexUpTo(segment).ifPresent(it -> last.put(id, it)));
+    return last;
   }
 }

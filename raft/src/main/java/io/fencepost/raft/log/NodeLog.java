@@ -60,4 +60,10 @@ public interface NodeLog extends Closeable {
 
   /** The shards whose snapshots would free the oldest file. */
   Set<Integer> shardsHoldingOldestSegment();
+
+  /**
+   * Up to which entry each shard must cut its log, so that only the newest files remain: as many as
+   * fit into so many bytes, but at least one.
+   */
+  Map<Integer, Long> cutsToKeepOnly(long bytes);
 }

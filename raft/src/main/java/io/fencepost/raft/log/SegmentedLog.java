@@ -8,7 +8,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -245,15 +247,35 @@ public final class SegmentedLog implements NodeLog {
   @Override
   public long bytes() {
     synchronized (index) {
-      return segments.stream().mapToLong(segment -> Math.max(segment.end(), segmentBytes)).sum()
+      return segments.stream().mapToLong(this::bytesOf).sum()
           + (long) folder.spareCount() * segmentBytes;
     }
+  }
+
+  private long bytesOf(Segment segment) {
+    return Math.max(segment.end(), segmentBytes);
   }
 
   @Override
   public Set<Integer> shardsHoldingOldestSegment() {
     synchronized (index) {
-      return segments.size() > 1 ? index.shardsNeeding(segments.getFirst()) : Set.of();
+      return segments.size() > 1 ? index.lastEntriesUpTo(segments.getFirst()).keySet() : Set.of();
+    }
+  }
+
+  @Override
+  public Map<Integer, Long> cutsToKeepOnly(long bytes) {
+    synchronized (index) {
+      Iterator<Segment> newestFirst = segments.descendingIterator();
+      long keptBytes = bytesOf(newestFirst.next());
+      while (newestFirst.hasNext()) {
+        Segment segment = newestFirst.next();
+        keptBytes += bytesOf(segment);
+        if (keptBytes > bytes) {
+          return index.lastEntriesUpTo(segment);
+        }
+      }
+      return Map.of();
     }
   }
 
@@ -300,7 +322,7 @@ public final class SegmentedLog implements NodeLog {
   private void freeSegments() throws IOException {
     List<Segment> freed = new ArrayList<>();
     synchronized (index) {
-      while (segments.size() > 1 && index.shardsNeeding(segments.getFirst()).isEmpty()) {
+      while (segments.size() > 1 && index.lastEntriesUpTo(segments.getFirst()).isEmpty()) {
         freed.add(segments.removeFirst());
       }
     }

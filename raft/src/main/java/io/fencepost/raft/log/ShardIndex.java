@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +32,19 @@ final class ShardIndex {
     }
   }
 
+  /** What one segment holds of the shard. */
+  private static final class Share {
+    long bytes;
+
+    /** It may since have been replaced. */
+    long highestIndex;
+  }
+
   /** With no gaps, and ending at {@link #lastIndex} unless there are none. */
   private final List<Place> places = new ArrayList<>();
 
   /** By the sequence of each segment that has any of those. */
-  private final NavigableMap<Long, Long> bytesBySegment = new TreeMap<>();
+  private final NavigableMap<Long, Share> shares = new TreeMap<>();
 
   /** While the log is read: entries that were carried forward from segments that are gone. */
   private final NavigableMap<Long, Place> carried = new TreeMap<>();
@@ -137,12 +146,15 @@ final class ShardIndex {
         .withLastIndex(lastIndex);
   }
 
-  boolean needs(Segment segment) {
-    return bytesBySegment.floorKey(segment.sequence) != null;
+  /** No later entry lies in that segment or an older one. It is empty if none does. */
+  OptionalLong lastIndexUpTo(Segment segment) {
+    return shares.headMap(segment.sequence, true).values().stream()
+        .mapToLong(share -> share.highestIndex)
+        .max();
   }
 
   long bytes() {
-    return bytesBySegment.values().stream().mapToLong(Long::longValue).sum();
+    return shares.values().stream().mapToLong(share -> share.bytes).sum();
   }
 
   List<Place> findIn(Segment segment, int maxBytes) {
@@ -194,9 +206,11 @@ final class ShardIndex {
   }
 
   private void count(Place place, int sign) {
-    bytesBySegment.merge(
-        place.segment.sequence,
-        sign * place.bytes(),
-        (had, more) -> had + more == 0 ? null : had + more);
+    Share share = shares.computeIfAbsent(place.segment.sequence, unused -> new Share());
+    share.bytes += sign * place.bytes();
+    share.highestIndex = Math.max(share.highestIndex, place.position.index());
+    if (share.bytes == 0) {
+      shares.remove(place.segment.sequence);
+    }
   }
 }

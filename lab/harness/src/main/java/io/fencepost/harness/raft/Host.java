@@ -113,7 +113,8 @@ public final class Host implements RaftHost {
         timeline.delay(5 * site.conditions.syncMicros()),
         () -> {
           machine.keep(history, snapshot, image);
-          replica.snapshotSaved(snapshot, /* keepsTail= */ snapshot.index() % 3 == 0);
+          boolean keepsTail = snapshot.index() % 3 == 0;
+          replica.snapshotSaved(snapshot, keepsTail ? snapshotIndex() : snapshot.index());
         });
   }
 
