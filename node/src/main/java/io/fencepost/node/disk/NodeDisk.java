@@ -287,7 +287,7 @@ public final class NodeDisk implements AutoCloseable {
         long ticket = log.flush();
         writing.end();
         if (ticket > syncedTicket) {
-          LogSyncs.countSince(startNanos);
+          LogSyncs.countSince(startNanos); long pd = System.nanoTime() - startNanos; io.fencepost.raft.Probe.add("syncs", 1); io.fencepost.raft.Probe.add("syncNs", pd); io.fencepost.raft.Probe.max("Msync", pd); io.fencepost.raft.Probe.max("MlogMB", pd % 64 == 0 ? log.bytes() >> 20 : 0);
           logNotes.synced(ticket);
           syncedTicket = ticket;
           onSynced.accept(ticket);

@@ -49,6 +49,7 @@ public final class Loop implements Executor, Gauges.Worker {
   private static final Stage[] STAGES = Stage.values();
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+  static final java.util.concurrent.atomic.LongAdder[] STAGE_SUMS = java.util.Arrays.stream(STAGES).map(s -> io.fencepost.raft.Probe.sum("st." + s)).toArray(java.util.concurrent.atomic.LongAdder[]::new);
   final Timers timers = new Timers();
   final Activity activity = new Activity();
   final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -225,7 +226,9 @@ public final class Loop implements Executor, Gauges.Worker {
     try {
       while (!netty.isTerminated()) {
         sleepAndRead();
+        long p0 = System.nanoTime();
         turn();
+        io.fencepost.raft.Probe.max("Mturn", System.nanoTime() - p0); io.fencepost.raft.Probe.add("turns", 1);
       }
     } finally {
       ended.complete(null);
@@ -269,7 +272,9 @@ public final class Loop implements Executor, Gauges.Worker {
         followersUntilNanos =
             nowNanos + Math.max(LEAST_FOLLOWERS_NANOS, 2 * (nowNanos - beganNanos));
       }
+      long p0 = System.nanoTime(); boolean any = !queueOf(stage).isEmpty();
       runStage(stage);
+      if (any) { long d = System.nanoTime() - p0; STAGE_SUMS[stage.ordinal()].add(d); if (d > 20_000_000) io.fencepost.raft.Probe.max("Mst." + stage, d); }
       rouseAddressees();
     }
   }

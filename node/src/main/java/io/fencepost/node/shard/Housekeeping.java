@@ -83,6 +83,7 @@ final class Housekeeping {
   private void saveSnapshot(
       Supplier<ShardImage> image, Path folder, CompletableFuture<Void> saved) {
     pace.restart();
+    io.fencepost.raft.Probe.add("snaps", 1);
     Runnable rest = store.beginSnapshot(image, folder);
     CompletableFuture<Void> founded = childrenFounded;
     unbegun = new CompletableFuture<>();

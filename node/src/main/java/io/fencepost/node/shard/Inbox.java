@@ -92,7 +92,7 @@ final class Inbox {
   }
 
   private void handle(Arrival arrival) {
-    room.release(arrival.bytes());
+    room.release(arrival.bytes()); io.fencepost.raft.Probe.add("reqs", 1); io.fencepost.raft.Probe.max("Minbox", System.nanoTime() - arrival.readNanos());
     handler.accept(arrival.call(), System.nanoTime() - arrival.readNanos());
   }
 }

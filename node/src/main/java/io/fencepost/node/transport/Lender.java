@@ -130,6 +130,7 @@ final class Lender implements AutoCloseable {
     }
     // Once its snapshot is discarded, a file may be used again for other data.
     requireSame(path, request.getFile());
+    io.fencepost.raft.Probe.add("lent", part.remaining());
     boolean held = !request.getHeld().isEmpty() && request.getHeld().equals(Parts.digest(part));
     Parts.pace(pace, part.remaining(), held);
     return new Frame(

@@ -84,6 +84,7 @@ final class Routes {
   }
 
   private boolean beginDetour(int group, Frame frame) {
+    io.fencepost.raft.Probe.add("old", frame.bytes());
     Line bulk = peer.line(Sockets.BULK);
     if (bulk == null || !bulk.send(frame)) {
       return false;
