@@ -40,8 +40,8 @@ class FullStopUpgradeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aStartThatFailsLeavesTheFolderToTheEarlierVersion(boolean hasOneLog) throws Exception {
-    EarlierVersion release = EarlierVersion.of("c5c8a0c9");
-    EarlierVersion earlier = hasOneLog ? release.withOneLog() : release;
+    OtherBuild release = OtherBuild.of("c5c8a0c9");
+    OtherBuild earlier = hasOneLog ? release.withOneLog() : release;
     earlier
         .run(folder, "cluster", "up", "--port=0", "--shards=3", "--databases=records,pharmacy")
         .assertSucceeded();

@@ -62,7 +62,7 @@ class ReadmeTest {
     repeatTheExamplesWithEvents();
 
     String earlier =
-        MoreFiles.listFiles(EarlierVersion.of(EARLIER).jars()).stream()
+        MoreFiles.listFiles(OtherBuild.of(EARLIER).jars()).stream()
             .map(Path::toString)
             .collect(Collectors.joining(":"));
     assertThat(run(block("java").replace("patient/", "earlier/"), earlier))

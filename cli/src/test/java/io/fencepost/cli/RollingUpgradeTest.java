@@ -25,7 +25,7 @@ class RollingUpgradeTest {
 
   @Test
   void noUpdateFailsAndANodeCanGoBackUntilTheLastIsUpgraded() throws Exception {
-    EarlierVersion next = EarlierVersion.next();
+    OtherBuild next = OtherBuild.next();
     LocalCluster processes = cluster.processes();
     try (Writers writers = cluster.writers(patients(200)).add(8, cluster.connect())) {
       writers.awaitMore(500);
@@ -56,7 +56,7 @@ class RollingUpgradeTest {
         .hasMessageContaining("The data folder has format " + NEXT_FORMAT);
   }
 
-  private void upgrade(String node, EarlierVersion next, Writers writers) throws Exception {
+  private void upgrade(String node, OtherBuild next, Writers writers) throws Exception {
     restart(
         node,
         writers,

@@ -38,12 +38,12 @@ class StoppedByEarlierVersionTest {
   private static final String EARLIER = "cffc0f2";
 
   @TempDir Path folder;
-  private EarlierVersion earlierVersion;
+  private OtherBuild earlierVersion;
   private LocalCluster cluster;
 
   @BeforeEach
   void foundWithTheEarlierVersion() throws Exception {
-    earlierVersion = EarlierVersion.of(EARLIER);
+    earlierVersion = OtherBuild.of(EARLIER);
     CommandRun.of(earlier("cluster", "up", "--port=0", "--shards=1", "--databases=records"))
         .assertSucceeded();
     cluster = LocalCluster.open(folder);

@@ -39,7 +39,7 @@ final class StoredClusterMaker {
       , "events": {"order": "INSERT INTO orders VALUES (:entity, :token, :value.round)"}""";
 
   private final StoredCluster stored;
-  private final EarlierVersion earlier;
+  private final OtherBuild earlier;
   private final DatabaseServer postgres;
   private final DatabaseServer mariadb;
   private final LocalCluster cluster;
@@ -51,7 +51,7 @@ final class StoredClusterMaker {
     this.stored = stored;
     this.postgres = postgres;
     this.mariadb = mariadb;
-    EarlierVersion version = EarlierVersion.of(stored.commit);
+    OtherBuild version = OtherBuild.of(stored.commit);
     earlier = stored.hasOneLog() ? version.withOneLog() : version;
     run("cluster", "up", "--port=" + stored.basePort, "--shards=2", "--databases=records,billing");
     cluster = LocalCluster.open(ORIGIN);

@@ -75,7 +75,6 @@ public final class Shard {
 
   private long databasesVersion;
 
-  private int formatLimit = Formats.NEWEST;
   private Optional<Marking> marking = Optional.empty();
 
   /** Proposed but not yet replayed. */
@@ -147,14 +146,6 @@ public final class Shard {
     return claimForNews();
   }
 
-  /**
-   * Tells it the format that its cluster has reached. A node does so before the replica first
-   * leads, and again with each charter.
-   */
-  public void limitFormat(int reached) {
-    formatLimit = reached;
-  }
-
   /** Its reigns keep a mark in every database from now on. Call it before the replica leads. */
   public void keepMarks(Marking way) {
     marking = Optional.of(way);
@@ -176,7 +167,7 @@ public final class Shard {
   public Optional<LastMark> lastMark() {
     return marking
         .filter(way -> lastOwnTerm > 0 && state.term() == lastOwnTerm)
-        .flatMap(way -> LastMark.of(state, way.port(), allowedFormat()));
+        .flatMap(way -> LastMark.of(state, way.port()));
   }
 
   /** As far as this replica has replayed. */
@@ -263,8 +254,7 @@ public final class Shard {
       leaderClock.forget();
       endReign();
       if (claim != null && claim.equals(entry.getBeginReign())) {
-        reign =
-            new Reign(entry.getBeginReign(), state, settings, ports, marking, this::allowedFormat);
+        reign = new Reign(entry.getBeginReign(), state, settings, ports, marking);
         endClaim(Optional.empty());
       }
     } else if (reign != null && entry.getReign() == state.reign()) {
@@ -350,10 +340,8 @@ public final class Shard {
     return Optional.ofNullable(reign).map(Reign::expectations);
   }
 
-  /** Empty while an upgrade keeps repairs from leaving traces. */
-  public Optional<KeyTraces> keyTraces() {
-    return Optional.of(new KeyTraces(settings.idempotencyKeyMillis()))
-        .filter(it -> allowedFormat() >= Formats.KEY_TRACES);
+  public KeyTraces keyTraces() {
+    return new KeyTraces(settings.idempotencyKeyMillis());
   }
 
   /** Empty unless it serves, and has that database. */
@@ -405,17 +393,12 @@ public final class Shard {
     state = new ShardState(ports.storage(), image);
   }
 
-  /** The log may be ahead of this node's charter. */
-  private int allowedFormat() {
-    return Math.max(formatLimit, state.format());
-  }
-
-  /** Adds what all replicas can follow. Without the shedding, a long backlog makes a long pause. */
+  /** Without the shedding, a long backlog makes a long pause. */
   private Split fitted(Split split, long term) {
     long backlog = state.queues().all().stream().mapToLong(ApplyQueue::backlogCount).sum();
-    boolean wanted = split.getShedsLater() || backlog > MAX_BACKLOG_TO_DIVIDE_AT_ONCE;
-    boolean sheds = wanted && allowedFormat() >= Formats.SHEDDING;
-    boolean leaps = term >= FORGOTTEN_TERMS && allowedFormat() >= Formats.LEAPING_CHILDREN;
+    boolean sheds = split.getShedsLater() || backlog > MAX_BACKLOG_TO_DIVIDE_AT_ONCE;
+
+    boolean leaps = term >= FORGOTTEN_TERMS;
     return split.toBuilder().setShedsLater(sheds).setLeaptTerm(leaps ? term : 0).build();
   }
 
@@ -438,8 +421,7 @@ public final class Shard {
   }
 
   private boolean owesLeap(Marking way) {
-    return allowedFormat() >= Formats.MARKS
-        && way.leapAbove().applyAsLong(state.tokenCeiling()) > 0;
+    return way.leapAbove().applyAsLong(state.tokenCeiling()) > 0;
   }
 
   private void claim(BeginReign.Builder begin) {
@@ -457,10 +439,8 @@ public final class Shard {
         .setReserveTokens(settings.tokenBlock())
         .setRange(range)
         .addAllDatabases(databases)
-        .setDatabasesVersion(databasesVersion);
-    if (allowedFormat() >= Formats.LEAPING_TIME) {
-      begin.setLeastTimeMs(Restored.leastTimeMillis(databases));
-    }
+        .setDatabasesVersion(databasesVersion)
+        .setLeastTimeMs(Restored.leastTimeMillis(databases));
     if (leaderSeenNanos != null) {
       // After a stall, a leader may have been heard from long after its last entry.
       long sinceSeenMillis = (ports.nanoClock().getAsLong() - leaderSeenNanos) / 1_000_000;

@@ -38,20 +38,6 @@ class DatabaseListTest {
     assertThat(parts()).containsExactly(part("lab", "{\"n\":1}"));
   }
 
-  /** In a rolling upgrade, a new node leads old ones. */
-  @Test
-  void nothingNeedsTheNewerFormatUntilTheListChanges() {
-    buildBacklog();
-    assertThat(shard.loggedFormats()).containsOnly(3);
-    assertThat(shard.imageFormat()).isEqualTo(3);
-
-    shard.relist(1, records);
-    shard.restartWithFoundingList();
-
-    assertThat(shard.loggedFormats()).contains(4);
-    assertThat(shard.imageFormat()).isEqualTo(4);
-  }
-
   @Test
   void aChangedDatabaseKeepsItsBacklog() {
     buildBacklog();

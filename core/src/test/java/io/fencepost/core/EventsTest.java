@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.request.RequestCheck;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Event;
@@ -34,24 +33,6 @@ class EventsTest {
   private static final Event ORDER = event("records", "order", "null");
 
   private final LoneShard shard = new LoneShard(Map.of());
-
-  @Test
-  void theyAreRefusedUntilEveryNodeHasThemAndUseUpNoTokenOrKey() {
-    shard.limitFormat(Formats.EVENTS - 1);
-    Request.Builder commit = with(commit(grant(), part("records", "1")), CHARGE);
-    Request.Builder patch = with(patch("key"), CHARGE);
-
-    for (Request.Builder write : List.of(commit, patch)) {
-      assertThat(shard.ask(write).getFailure().getDetail()).contains("Finish the upgrade");
-    }
-    assertThat(shard.loggedFormats()).doesNotContain(Formats.EVENTS);
-
-    shard.limitFormat(Formats.EVENTS);
-    assertThat(List.of(shard.ask(commit), shard.ask(patch))).allMatch(Response::hasSaved);
-    assertThat(shard.imageFormat())
-        .as("The format of an image with events")
-        .isEqualTo(Formats.EVENTS);
-  }
 
   @Test
   void anEventCostsItsOwnBytesHoweverLargeThePartAndLongTheHistory() {

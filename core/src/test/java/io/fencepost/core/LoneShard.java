@@ -94,7 +94,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
         }
       };
   private final Supplier<Shard> newShard;
-  private final Set<Integer> loggedFormats = new HashSet<>();
+
   private final List<Write> writesTaken = new ArrayList<>();
   private final List<Integer> entryBytes = new ArrayList<>();
   private final Set<String> rejected = new HashSet<>();
@@ -370,11 +370,6 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     settle();
   }
 
-  /** Its cluster has reached that format. */
-  void limitFormat(int reached) {
-    shard.limitFormat(reached);
-  }
-
   /** Why it failed, if it did. */
   Optional<Failure> control(QueueControl.Builder control) {
     return controls(List.of(control.build())).get(0);
@@ -506,21 +501,13 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     troublesome = entity;
   }
 
-  Set<Integer> loggedFormats() {
-    return loggedFormats;
-  }
-
-  int imageFormat() {
-    return shard.image().get().getFormat();
-  }
-
   int receipts() {
     return tables.rows(Storage.Table.RECEIPTS).size();
   }
 
   @Override
   public void propose(long term, LogEntry entry) {
-    loggedFormats.add(entry.getFormat());
+
     entryBytes.add(entry.getSerializedSize());
     (syncsStalled ? unsynced : tasks).add(() -> shard.replay(entry));
   }

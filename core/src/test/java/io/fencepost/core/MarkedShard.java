@@ -68,7 +68,7 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
   final Department records = new Department();
   final Department pharmacy = new Department();
   final List<LogEntry> log = new ArrayList<>();
-  Shard shard = newShard();
+  Shard shard = newShard(true);
 
   /** As the node's charter has it. */
   long history;
@@ -84,12 +84,20 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
   private int keys;
 
   /** On that log, in a new term. */
-  void start(List<LogEntry> disk, int format) {
+  void start(List<LogEntry> disk) {
+    start(disk, true);
+  }
+
+  /** The same, as a release that kept no marks. */
+  void startWithoutMarks(List<LogEntry> disk) {
+    start(disk, false);
+  }
+
+  private void start(List<LogEntry> disk, boolean keepsMarks) {
     List<LogEntry> copy = List.copyOf(disk);
     tasks.clear();
     log.clear();
-    shard = newShard();
-    shard.limitFormat(format);
+    shard = newShard(keepsMarks);
     onStart.accept(shard);
     copy.forEach(this::commit);
     shard.beganLeading(++term, 0);
@@ -219,7 +227,7 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
     return database.getId() == 1 ? records : pharmacy;
   }
 
-  private Shard newShard() {
+  private Shard newShard(boolean keepsMarks) {
     Shard made =
         new Shard(
             HashRange.newBuilder().setUntil(KeyHash.SPACE).build(),
@@ -240,7 +248,9 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
                 () -> 1L << 30,
                 () -> noise.nextLong(),
                 OtherShards.none(() -> 0)));
-    made.keepMarks(new Marking(this, () -> history, ceiling -> 0));
+    if (keepsMarks) {
+      made.keepMarks(new Marking(this, () -> history, ceiling -> 0));
+    }
     return made;
   }
 }

@@ -3,7 +3,6 @@ package io.fencepost.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.marks.LastMark;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
@@ -271,21 +270,20 @@ class MarksTest {
   }
 
   @Test
-  void marksBeginOnlyOnceEveryReplicaCanFollowAndThenWithoutANewReign() {
+  void marksBeginOnALogThatHasNone() {
     MarkedShard upgraded = new MarkedShard();
     upgraded.history = 7;
-    upgraded.start(List.of(), Formats.MARKS - 1);
+    upgraded.startWithoutMarks(List.of());
     long first = upgraded.save("records");
     upgraded.pass(1_000);
     assertThat(upgraded.records.tokens).containsExactly(first);
     assertThat(upgraded.records.markCalls).isZero();
-    assertThat(upgraded.log).allMatch(entry -> entry.getFormat() < Formats.MARKS);
 
-    upgraded.shard.limitFormat(Formats.MARKS);
+    upgraded.start(upgraded.log);
     upgraded.pass(1_000);
 
     assertThat(markOf(upgraded.records).getHistory()).isEqualTo(7);
-    assertThat(upgraded.save("records")).isEqualTo(first + 1);
+    assertThat(upgraded.save("records")).isGreaterThan(first);
     assertThat(upgraded.shard.lineage().outline().getMarkedList()).containsExactly(1, 2);
   }
 
@@ -294,7 +292,7 @@ class MarksTest {
   void anUpgradeThatWasRolledBackShowsALossOnlyIfItHadSavedSomething(boolean saved) {
     node.records.marks.clear();
     node.pharmacy.marks.clear();
-    node.start(List.of(), Formats.MARKS - 1);
+    node.startWithoutMarks(List.of());
     node.save("records");
     List<LogEntry> copy = List.copyOf(node.log);
     startOn(copy);
@@ -305,7 +303,7 @@ class MarksTest {
     startOn(node.log);
     node.pass(1_000);
 
-    node.start(copy, Formats.MARKS - 1);
+    node.startWithoutMarks(copy);
     node.save("records");
     startOn(node.log);
     node.pass(1_000);
@@ -317,9 +315,9 @@ class MarksTest {
   void aStoreThatCannotKeepAnIdleMarkShowsNoLoss() {
     MarkedShard upgraded = new MarkedShard();
     upgraded.records.isEarlierVersion = true;
-    upgraded.start(List.of(), Formats.MARKS - 1);
+    upgraded.startWithoutMarks(List.of());
 
-    upgraded.start(upgraded.log, Formats.NEWEST);
+    upgraded.start(upgraded.log);
     upgraded.pass(1_000);
 
     assertThat(upgraded.read().hasRecord()).isTrue();
@@ -433,7 +431,7 @@ class MarksTest {
   }
 
   private void startOn(List<LogEntry> disk) {
-    node.start(disk, Formats.NEWEST);
+    node.start(disk);
   }
 
   private void pausePharmacy(boolean paused) {

@@ -2,15 +2,12 @@ package io.fencepost.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ParkedChain.Reason;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Before format 6, every refusal is parked as a rejection. */
 class ParkedBeforeUpgradeTest {
@@ -18,22 +15,18 @@ class ParkedBeforeUpgradeTest {
 
   @BeforeEach
   void start() {
-    node.start(List.of(), Formats.CONFLICTS - 1);
+    node.startWithoutMarks(List.of());
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, 30", "false, 1000", "true, 1000"})
-  void aConflictArrivesWithoutAnOperator(boolean inNewReign, int millisBeforeUpgrade) {
-    node.records.verdict = Verdict.CONFLICT;
+  @Test
+  void aConflictArrivesWithoutAnOperator() {
+    node.records.verdict = Verdict.REJECTED;
     long token = node.save("records");
-    node.pass(millisBeforeUpgrade);
+    node.pass(1_000);
     assertThat(node.records.offeredWrites).isOne();
 
-    if (inNewReign) {
-      node.start(node.log, Formats.NEWEST);
-    } else {
-      node.shard.limitFormat(Formats.NEWEST);
-    }
+    node.records.verdict = Verdict.CONFLICT;
+    node.start(node.log);
     node.pass(2_000);
     assertThat(parkings()).containsExactly(Reason.REJECTED, Reason.CONFLICT);
 
@@ -45,7 +38,7 @@ class ParkedBeforeUpgradeTest {
   @Test
   void aTrueRejectionIsOfferedOnceMoreAndThenAwaitsTheOperator() {
     parkAndUpgrade(Verdict.REJECTED);
-    node.start(node.log, Formats.NEWEST);
+    node.start(node.log);
     node.pass(10_000);
 
     assertThat(node.records.offeredWrites).isEqualTo(2);
@@ -63,7 +56,7 @@ class ParkedBeforeUpgradeTest {
     node.records.verdict = verdict;
     node.save("records");
     node.pass(1_000);
-    node.shard.limitFormat(Formats.NEWEST);
+    node.start(node.log);
     node.pass(10_000);
   }
 

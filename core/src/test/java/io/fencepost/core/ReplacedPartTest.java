@@ -6,7 +6,6 @@ import static io.fencepost.core.Requests.patch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.port.Databases;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.Database;
@@ -64,10 +63,12 @@ final class ReplacedPartTest implements Databases {
   }
 
   @Test
-  void andTheFirstAfterAnUpgradeHasEnded() {
-    world.leaderOf(PATIENT).limitFormat(Formats.CHANGED_ROWS - 1);
+  void andTheFirstAfterAnUpgradeFromALogWithoutDigests() {
+    world.asLogged = entry -> entry.toBuilder().clearDigestsAfter().build();
     update(2);
-    world.leaderOf(PATIENT).limitFormat(Formats.CHANGED_ROWS);
+    world.asLogged = entry -> entry;
+    world.electSomewhere();
+    world.pass(200);
     update(2);
 
     assertThat(replaced()).containsExactly("", "", "{\"n\":2}", "");
@@ -96,14 +97,10 @@ final class ReplacedPartTest implements Databases {
   }
 
   @Test
-  void aChangedRowIsParkedAsSuchOnceEveryReplicaKnowsThatReason() {
+  void aChangedRowIsParkedAsSuch() {
     refusal = Verdict.ROW_CHANGED;
-    world.leaderOf(PATIENT).limitFormat(Formats.CHANGED_ROWS - 1);
     update(1);
-    assertThat(parked().getReason()).isEqualTo(ParkedChain.Reason.REJECTED);
 
-    world.leaderOf(PATIENT).limitFormat(Formats.CHANGED_ROWS);
-    control(QueueControl.newBuilder().setRetryParked(true));
     assertThat(parked().getReason()).isEqualTo(ParkedChain.Reason.ROW_CHANGED);
   }
 

@@ -32,7 +32,7 @@ class SplitBacklogTest {
     assertThat(shard.split(HALF)).isEmpty();
 
     assertThat(shard.backlogRows()).isEqualTo(LONG);
-    assertThat(shard.loggedFormats()).contains(5);
+
     assertThat(shard.pharmacyQueue().getCounting()).isTrue();
     shard.pass(Duration.ofMillis(50));
     assertThat(shard.backlogRows()).isGreaterThan(below(HALF));
@@ -78,18 +78,6 @@ class SplitBacklogTest {
     shard.split(HALF);
 
     assertThat(shard.backlogRows()).isEqualTo(below(HALF));
-    assertThat(shard.loggedFormats()).doesNotContain(5);
-  }
-
-  @Test
-  void soIsALongOneInTheMiddleOfAnUpgrade() {
-    queueUp(LONG);
-    shard.limitFormat(4);
-
-    assertThat(shard.split(HALF)).isEmpty();
-
-    assertThat(shard.backlogRows()).isEqualTo(below(HALF));
-    assertThat(shard.loggedFormats()).doesNotContain(5);
   }
 
   @Test

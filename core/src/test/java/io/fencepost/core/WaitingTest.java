@@ -9,7 +9,6 @@ import static io.fencepost.core.Requests.part;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
@@ -260,18 +259,6 @@ class WaitingTest {
   }
 
   @Test
-  void noLossIsAcceptedWhileSomeReplicaWouldForgetIt() {
-    Loss loss = loss(write("records"));
-    control(QueueControl.newBuilder().addLosses(loss));
-    shard.limitFormat(Formats.FATES - 1);
-
-    assertThat(
-            shard.control(
-                QueueControl.newBuilder().setDatabase("records").addForgottenLosses(loss)))
-        .contains(Formats.NOT_REACHED);
-  }
-
-  @Test
   void afterAMoveToAnEmptyTableTheTokenAloneIsNotEnough() {
     long version = write("records");
     shard.pass(LONG);
@@ -448,8 +435,6 @@ class WaitingTest {
 
     shard.relist(1, Database.newBuilder().setId(3).setName("records"));
     assertThat(codeOf(await(version, "records"))).as("In its namesake").isEqualTo(Code.INVALID);
-    shard.limitFormat(Formats.WAITING - 1);
-    assertThat(codeOf(lockAfter("records"))).isEqualTo(Code.INVALID);
   }
 
   @Test

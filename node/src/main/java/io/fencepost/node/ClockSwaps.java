@@ -37,7 +37,6 @@ final class ClockSwaps {
             });
   }
 
-  /** An earlier version answers without a reading. */
   private CompletableFuture<Boolean> swapWith(Member member, Peers peers) {
     MergeCall call = MergeCall.newBuilder().setClockUs(clock.now()).build();
     return peers

@@ -1,9 +1,10 @@
 package io.fencepost.cli.calls;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Throwables;
 import io.fencepost.core.state.Formats;
 import io.fencepost.node.charter.Charters;
-import io.fencepost.node.placement.Upgrade;
 import io.fencepost.node.routing.Addressee;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.AdminGrpc;
@@ -191,28 +192,21 @@ public final class NodeLinks implements AutoCloseable {
   }
 
   /**
-   * Call it before sending that node a command of that format. A node refuses by itself what its
-   * cluster cannot follow, unless it is too old to know.
+   * Call it before a change. A node of an earlier release would drop what it does not know of it.
    */
-  void requireFormat(String address, int needed) {
-    Optional<Charter> unready =
-        needed <= Formats.USUAL
-            ? Optional.empty()
-            : identify(address)
-                .filter(node -> node.hasCharter() && node.getFormat() < needed)
-                .map(Identity::getCharter)
-                .filter(charter -> Formats.reachedBy(charter) < needed);
-    if (unready.isPresent()) {
-      Map<String, Identity> answers = new HashMap<>();
-      for (Member member : unready.get().getMembersList()) {
-        identify(member.getAddress()).ifPresent(it -> answers.put(member.getAddress(), it));
-      }
-      throw new Upgrade(answers).refusal(unready.get(), needed);
-    }
+  public void refuseEarlierRelease(String address) {
+    identify(address).ifPresent(NodeLinks::refuseEarlierRelease);
+  }
+
+  public static void refuseEarlierRelease(Identity node) {
+    checkState(
+        node.getFormat() >= Formats.ONE_ENGINE,
+        "Nothing was changed: %s runs an earlier release than this command. Upgrade the nodes, or use their own command.",
+        node.getMember().getName());
   }
 
   public ControlResponse control(String address, ControlRequest request) {
-    requireFormat(address, Formats.neededBy(request.getControl()));
+    refuseEarlierRelease(address);
     return admin(address).control(request);
   }
 

@@ -1,6 +1,5 @@
 package io.fencepost.cli.calls;
 
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.DescribePlacementRequest;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.protocol.PlacementGrpc.PlacementBlockingStub;
@@ -27,7 +26,10 @@ public final class PlacementCalls implements AutoCloseable {
   }
 
   public PlacementView change(PlacementChange change) throws InterruptedException {
-    return call(Formats.neededBy(change), stub -> stub.change(change))
+    return call(stub -> {
+          links.refuseEarlierRelease(addresses.get(0));
+          return stub.change(change);
+        })
         .orElseThrow(
             () ->
                 new IllegalStateException(
@@ -46,20 +48,19 @@ public final class PlacementCalls implements AutoCloseable {
   }
 
   public Optional<PlacementView> tryDescribe() throws InterruptedException {
-    return call(
-        Formats.USUAL, stub -> stub.describe(DescribePlacementRequest.getDefaultInstance()));
+    return call(stub -> stub.describe(DescribePlacementRequest.getDefaultInstance()));
   }
 
   public String silence() {
     return "The placement group does not answer (%s). See `fencepost status`.".formatted(trouble);
   }
 
-  private Optional<PlacementView> call(
-      int format, Function<PlacementBlockingStub, PlacementView> call) throws InterruptedException {
+  private Optional<PlacementView> call(Function<PlacementBlockingStub, PlacementView> call)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
     do {
       try {
-        links.requireFormat(addresses.get(0), format);
+
         PlacementView view = call.apply(links.placement(addresses.get(0)));
         remember(view);
         return Optional.of(view);

@@ -13,7 +13,6 @@ import io.fencepost.cli.database.EarlierTokens;
 import io.fencepost.cli.database.ImportCommand;
 import io.fencepost.cli.text.Question;
 import io.fencepost.cli.text.TextTable;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Database.RestoreStage;
@@ -158,7 +157,7 @@ final class BackupResumeCommand implements Callable<Integer> {
     for (Finding finding : links.databaseCheck(node).check(takeOver).get().getFindingsList()) {
       checkState(finding.getLevel() != Finding.Level.PROBLEM, "%s", finding.getDetail());
     }
-    return new EarlierTokens(links, List.of(node), Formats.NEWEST)
+    return new EarlierTokens(links, List.of(node))
         .notedIn(database).toBuilder().setRestoreStage(RestoreStage.COMPARING).build();
   }
 

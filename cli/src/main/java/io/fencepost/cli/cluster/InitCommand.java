@@ -127,6 +127,7 @@ public final class InitCommand implements Callable<Integer> {
     List<Database> described = restore.isGiven() ? List.of() : describedDatabases();
     try (NodeLinks links = new NodeLinks()) {
       List<Identity> identities = awaitAll(links, identity -> true, "does not answer. Start it");
+      identities.forEach(NodeLinks::refuseEarlierRelease);
       Charter charter =
           restore.isGiven()
               ? restored(identities, links)
@@ -228,15 +229,7 @@ public final class InitCommand implements Callable<Integer> {
               })
           .toList();
     }
-    int readByAll = formatOf(identities);
-    if (described.stream()
-        .anyMatch(it -> Formats.neededBy(it) > Math.max(readByAll, Formats.USUAL))) {
-      throw new IllegalStateException(
-          "Some node is too old to read or import a database with its own statements. Upgrade it, and run init again.");
-    }
-    return readByAll < Formats.READING_STATEMENTS
-        ? described
-        : new FirstLook(links, nodes.get(0), empty, readByAll).marked(described);
+    return new FirstLook(links, nodes.get(0), empty).marked(described);
   }
 
   private static Optional<Charter> earliestCharter(List<Identity> identities) {
@@ -265,9 +258,7 @@ public final class InitCommand implements Callable<Integer> {
   private Charter draft(List<Identity> identities, int shardCount, List<Database> described) {
     Optional<Charter> earlier = earliestCharter(identities);
     Optional<String> earlierId = earlier.map(Charter::getClusterId);
-    int readByAll = formatOf(identities);
-    long drawn =
-        readByAll < Formats.FOUNDING_IDS ? 0 : new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    long drawn = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     return Charters.draft(
             clusterId != null ? clusterId : earlierId.orElse(UUID.randomUUID().toString()),
             identities.stream().map(Identity::getMember).toList(),
@@ -275,7 +266,8 @@ public final class InitCommand implements Callable<Integer> {
             replicas,
             described)
         .toBuilder()
-        .setFormat(earlier.map(Charter::getFormat).orElse(Math.min(readByAll, Formats.NEWEST)))
+        .setFormat(
+            earlier.map(Charter::getFormat).orElse(Math.min(formatOf(identities), Formats.NEWEST)))
         .setFoundingId(earlier.map(Charter::getFoundingId).orElse(drawn))
         .build();
   }

@@ -3,7 +3,6 @@ package io.fencepost.cli.database;
 import io.fencepost.cli.calls.DatabaseList;
 import io.fencepost.cli.calls.Endpoints;
 import io.fencepost.cli.calls.NodeLinks;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Member;
@@ -109,7 +108,7 @@ final class DatabaseAddCommand implements Callable<Integer> {
     try (NodeLinks links = new NodeLinks()) {
       links.expect(charter);
       List<String> nodes = charter.getMembersList().stream().map(Member::getAddress).toList();
-      return new EarlierTokens(links, nodes, Formats.reachedBy(charter)).notedIn(database);
+      return new EarlierTokens(links, nodes).notedIn(database);
     }
   }
 

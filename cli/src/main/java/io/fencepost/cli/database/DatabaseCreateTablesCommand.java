@@ -5,7 +5,6 @@ import io.fencepost.cli.calls.Endpoints;
 import io.fencepost.cli.calls.NodeLinks;
 import io.fencepost.cli.calls.QueueControls;
 import io.fencepost.cli.text.Question;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.DatabaseCheckRequest;
 import io.fencepost.protocol.QueueControl;
@@ -50,18 +49,11 @@ final class DatabaseCreateTablesCommand implements Callable<Integer> {
             .setDatabase(DatabaseList.named(name, charter))
             .setCreateTables(true)
             .build();
-    boolean keepsDoubts = Formats.reachedBy(charter) >= Formats.UNDECIDED;
+
     question.confirm(
-        "With an empty fence table, %s counts as never having had any update. One that it took but never confirmed %s."
-            .formatted(
-                name,
-                keepsDoubts
-                    ? "will wait for your decision"
-                    : "may take effect again, unless you finish the cluster's upgrade first"));
-    if (keepsDoubts) {
-      QueueControls.send(
-          endpoints, name, shard -> QueueControl.newBuilder().setFenceWentBack(true));
-    }
+        "With an empty fence table, %s counts as never having had any update. One that it took but never confirmed will wait for your decision."
+            .formatted(name));
+    QueueControls.send(endpoints, name, shard -> QueueControl.newBuilder().setFenceWentBack(true));
     if (!checks.pass(charter, request)) {
       throw new IllegalStateException("The check of " + name + " found a problem.");
     }

@@ -3,7 +3,6 @@ package io.fencepost.cli.database;
 import com.google.common.primitives.Longs;
 import io.fencepost.cli.calls.NodeLinks;
 import io.fencepost.core.Shard;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckRequest;
 import io.fencepost.protocol.DatabaseCheckResponse;
@@ -18,7 +17,7 @@ import java.util.concurrent.ExecutionException;
  * databases. An entity's last token may be in another database, or in none, so the tokens leap as
  * they do after an override.
  */
-public record EarlierTokens(NodeLinks links, List<String> nodes, int format) {
+public record EarlierTokens(NodeLinks links, List<String> nodes) {
   private static final Instant BEFORE_ANY_CLUSTER = Instant.parse("2020-01-01T00:00:00Z");
 
   /** More than a shard can use, and few enough to last beyond the year 2150. */
@@ -26,7 +25,7 @@ public record EarlierTokens(NodeLinks links, List<String> nodes, int format) {
 
   /** Only a database that is to be imported can hold tokens. */
   public Database notedIn(Database database) throws InterruptedException {
-    if (!database.getImporting() || format < Formats.EVENTS) {
+    if (!database.getImporting()) {
       return database;
     }
     DatabaseCheckResponse found = highestIn(database);
@@ -35,7 +34,7 @@ public record EarlierTokens(NodeLinks links, List<String> nodes, int format) {
         ? database
         : database.toBuilder()
             .setTokensAbove(highest + Shard.FORGOTTEN_TOKENS)
-            .setTakenBack(found.getTakenBack() && format >= Formats.KEY_TRACES)
+            .setTakenBack(found.getTakenBack())
             .build();
   }
 

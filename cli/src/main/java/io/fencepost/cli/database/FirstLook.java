@@ -16,7 +16,7 @@ import java.util.concurrent.Future;
  * A new cluster's records are empty, which is the truth only about a database that is empty too. So
  * any other begins as importing, and its parts are unknown until they are adopted.
  */
-public record FirstLook(NodeLinks links, String node, List<String> vouchedEmpty, int format) {
+public record FirstLook(NodeLinks links, String node, List<String> vouchedEmpty) {
   /** Well below the checks that a node takes at once. */
   private static final int AT_ONCE = 6;
 
@@ -26,7 +26,7 @@ public record FirstLook(NodeLinks links, String node, List<String> vouchedEmpty,
         Executors.newFixedThreadPool(AT_ONCE, new ThreadFactoryBuilder().setDaemon(true).build());
     try {
       List<Future<Database>> looks = new ArrayList<>();
-      EarlierTokens tokens = new EarlierTokens(links, List.of(node), format);
+      EarlierTokens tokens = new EarlierTokens(links, List.of(node));
       databases.forEach(it -> looks.add(threads.submit(() -> tokens.notedIn(marked(it)))));
       List<Database> marked = new ArrayList<>();
       for (Future<Database> look : looks) {

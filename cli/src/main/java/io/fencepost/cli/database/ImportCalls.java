@@ -75,10 +75,8 @@ final class ImportCalls implements AutoCloseable {
     return list(listing.after(after)).stream().map(HeldRow::getEntity).toList();
   }
 
-  /** An older node answers with the first page instead, in which no row is unfit. */
   List<UnfitRow> rowsWithoutKey() throws InterruptedException {
     return list(ListRowsRequest.newBuilder().setWithoutKey(true)).stream()
-        .filter(row -> !row.getUnfit().isEmpty())
         .map(
             row ->
                 UnfitRow.newBuilder().setEntity(row.getEntity()).setReason(row.getUnfit()).build())

@@ -4,7 +4,6 @@ import io.fencepost.cli.calls.Endpoints;
 import io.fencepost.cli.calls.NodeLinks;
 import io.fencepost.cli.calls.QueueControls;
 import io.fencepost.cli.calls.StatusSource;
-import io.fencepost.core.state.Formats;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.ComparisonGrpc.ComparisonBlockingStub;
@@ -124,11 +123,6 @@ public final class ComparisonCalls implements AutoCloseable {
     return links.charter(status.nodes().stream().map(ClusterStatus.Node::address).toList());
   }
 
-  /** False in the middle of an upgrade, when no shard can have any. */
-  boolean keepsLosses() {
-    return Formats.reachedBy(charter()) >= Formats.REPAIR_NOTES;
-  }
-
   void requireListed(String database) {
     QueueControls.indexOf(
         database, status.databases().stream().map(ClusterStatus.Database::name).toList());
@@ -137,17 +131,9 @@ public final class ComparisonCalls implements AutoCloseable {
   /** A leader of an earlier version would overwrite values that nobody has seen. */
   void requireRepairable(String database) {
     requireListed(database);
-    if (Formats.reachedBy(charter()) < Formats.CONDITIONAL_REPAIRS) {
-      List<String> old =
-          status.nodes().stream()
-              .filter(node -> node.format() < Formats.CONDITIONAL_REPAIRS)
-              .filter(node -> !node.standing().equals("gone"))
-              .map(ClusterStatus.Node::name)
-              .toList();
-      String names = old.isEmpty() ? "all the nodes" : String.join(", ", old);
-      throw new IllegalStateException(
-          Formats.NOT_REACHED.getDetail() + " First upgrade and start " + names + ".");
-    }
+    status.nodes().stream()
+        .filter(node -> !node.state().equals("unreachable"))
+        .forEach(node -> links.refuseEarlierRelease(node.address()));
   }
 
   boolean isImporting(String database) {

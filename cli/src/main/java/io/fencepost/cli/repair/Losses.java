@@ -91,9 +91,7 @@ public final class Losses {
 
   /** There may be millions, so they are never held all at once. */
   void forEachPage(PageTaker taker) throws InterruptedException {
-    if (!calls.keepsLosses()) {
-      return;
-    }
+
     ListLossesRequest.Builder request = ListLossesRequest.newBuilder().setDatabase(database);
     while (request.getFromHash() < KeyHash.SPACE) {
       LossPage page =

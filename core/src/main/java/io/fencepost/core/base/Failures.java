@@ -19,11 +19,6 @@ public final class Failures {
           "The leader was lost while the write was in flight. Send the same request again to find"
               + " out whether it was saved.");
 
-  public static final Failure CANNOT_WAIT_YET =
-      ofThisCopy(
-          Code.INVALID,
-          "wait_for is refused until every node runs a version that has it. Finish the upgrade. `fencepost status` names the nodes that are left.");
-
   private static final int MAX_QUOTED_NAME = 128;
 
   private Failures() {}

@@ -7,7 +7,6 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
@@ -127,7 +126,7 @@ public final class Courier {
     deliveryProgress = new DeliveryProgress(queue, chains, log, restoreDetector, ports.wallClock());
     health = new DatabaseHealth(ports.nanoClock());
     fenceSetup = new FenceSetup(queue, ports, log, health);
-    retries = new Retries(queue, chains, deliveryProgress, health, ports, log, this::isOrdered);
+    retries = new Retries(queue, chains, deliveryProgress, health, ports, this::isOrdered);
     verdicts = new Verdicts(queue, chains, sentTokens, deliveryProgress, retries, restoreDetector);
     givingUp = new GivingUp(queue, chains, retries);
     liveStretch = new LiveStretch(queue, chains, log, ports.fetchers());
@@ -492,7 +491,7 @@ public final class Courier {
     inFlight.add(batch.kind);
     withBacklog += batch.hasBacklog ? 1 : 0;
     List<Write> writes = new ArrayList<>(batch.writes(queue));
-    if (batch.kind != Batch.Kind.RETRY && log.mayLog(Formats.CONFLICTS)) {
+    if (batch.kind != Batch.Kind.RETRY) {
       writes.set(
           0,
           writes.get(0).toBuilder()

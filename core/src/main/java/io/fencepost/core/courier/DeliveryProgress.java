@@ -2,7 +2,6 @@ package io.fencepost.core.courier;
 
 import com.google.common.base.Ascii;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.MemoryQueue;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
@@ -116,9 +115,8 @@ final class DeliveryProgress {
       queue
           .earlierOffers()
           .giveUpBehind(entry, answer, queue.database())
-          .filter(it -> log.mayLog(Formats.FATES))
           .ifPresent(it -> draft.addEarlierGiveUps(it.setAtMs(entry.wallMicros() / 1_000)));
-    } else if (!tookBareToken.remove(entry.entity()) && log.mayLog(Formats.FATES)) {
+    } else if (!tookBareToken.remove(entry.entity())) {
       draft.addUnsureGiveUpsBuilder().setEntity(entry.entity()).setToken(entry.token());
     }
     if (entry.position() >= shelvedBelow) {
@@ -147,19 +145,12 @@ final class DeliveryProgress {
     keepUntilReplayed(chain);
   }
 
-  /** Until every replica reads that format, and so knows the reason, it is parked as rejected. */
-  void park(Chain chain, QueueEntry entry, ParkedChain.Reason reason, int format, Answer answer) {
-    park(chain, entry, log.mayLog(format) ? reason : ParkedChain.Reason.REJECTED, answer);
-  }
-
   /**
    * The doubt outlasts a repair of the tokens that showed it, and covers the chain's later updates.
    */
   void parkAsUndecided(Chain chain, QueueEntry entry, Answer answer) {
-    park(chain, entry, ParkedChain.Reason.UNDECIDED, Formats.UNDECIDED, answer);
-    if (log.mayLog(Formats.UNDECIDED)) {
-      draft.setDoubtedThrough(queue.earlierOffers().queuedThrough());
-    }
+    park(chain, entry, ParkedChain.Reason.UNDECIDED, answer);
+    draft.setDoubtedThrough(queue.earlierOffers().queuedThrough());
   }
 
   /** The chain stays parked until that is replayed. */

@@ -16,7 +16,4 @@ public interface ProgressLog {
 
   /** How long entries have lately taken from proposal to replay. */
   long latencyNanos();
-
-  /** Whether every replica reads that format. See {@link io.fencepost.core.state.Formats}. */
-  boolean mayLog(int format);
 }

@@ -3,7 +3,6 @@ package io.fencepost.core.courier;
 import com.google.common.collect.Streams;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
@@ -106,18 +105,16 @@ final class RestoreDetector {
   /** Once retried, the entries up to that token will pass for delivered, so they are a loss. */
   void tokenWasTaken(QueueEntry entry, long held) {
     raiseAlarm(entry, held);
-    if (log.mayLog(Formats.REPAIR_NOTES)) {
-      Loss.Builder loss =
-          Loss.newBuilder()
-              .setEntity(entry.entity())
-              .setCause(Loss.Cause.TOKEN_TAKEN)
-              .setAfter(entry.previous())
-              .setThrough(held)
-              .setUpdates(held == entry.token() ? 1 : 0)
-              .setAtMs(ports.wallClock().getAsLong());
-      String database = queue.database().getName();
-      log.add(QueueControl.newBuilder().setDatabase(database).addLosses(loss).build(), () -> {});
-    }
+    Loss.Builder loss =
+        Loss.newBuilder()
+            .setEntity(entry.entity())
+            .setCause(Loss.Cause.TOKEN_TAKEN)
+            .setAfter(entry.previous())
+            .setThrough(held)
+            .setUpdates(held == entry.token() ? 1 : 0)
+            .setAtMs(ports.wallClock().getAsLong());
+    String database = queue.database().getName();
+    log.add(QueueControl.newBuilder().setDatabase(database).addLosses(loss).build(), () -> {});
   }
 
   /** It stays until a comparison. */

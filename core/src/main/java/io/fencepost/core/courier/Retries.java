@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Backlog;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.ParkedChain;
@@ -37,7 +36,7 @@ final class Retries {
   private final DeliveryProgress deliveryProgress;
   private final DatabaseHealth health;
   private final Ports ports;
-  private final ProgressLog log;
+
   private final BooleanSupplier isOrdered;
 
   /** The one that was tried longest ago comes first. */
@@ -55,7 +54,6 @@ final class Retries {
       DeliveryProgress deliveryProgress,
       DatabaseHealth health,
       Ports ports,
-      ProgressLog log,
       BooleanSupplier isOrdered) {
     this.isOrdered = isOrdered;
     this.queue = queue;
@@ -63,7 +61,6 @@ final class Retries {
     this.deliveryProgress = deliveryProgress;
     this.health = health;
     this.ports = ports;
-    this.log = log;
   }
 
   /** The entry has failed in an ordinary batch. For an ordered database, see {@link Holders}. */
@@ -204,9 +201,9 @@ final class Retries {
     }
   }
 
-  /** An outage parks nothing. An older leader would never try it again by itself. */
+  /** An outage parks nothing. */
   private boolean mayPark() {
-    return !health.isDown() && log.mayLog(Formats.FAILING_CHAINS);
+    return !health.isDown();
   }
 
   private void park(Chain chain, QueueEntry entry, Answer answer) {

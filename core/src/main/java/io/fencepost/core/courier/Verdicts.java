@@ -1,7 +1,6 @@
 package io.fencepost.core.courier;
 
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Answer;
@@ -83,10 +82,8 @@ final class Verdicts {
         }
       }
       case REJECTED -> deliveryProgress.park(chain, entry, Reason.REJECTED, answer);
-      case CONFLICT ->
-          deliveryProgress.park(chain, entry, Reason.CONFLICT, Formats.CONFLICTS, answer);
-      case ROW_CHANGED ->
-          deliveryProgress.park(chain, entry, Reason.ROW_CHANGED, Formats.CHANGED_ROWS, answer);
+      case CONFLICT -> deliveryProgress.park(chain, entry, Reason.CONFLICT, answer);
+      case ROW_CHANGED -> deliveryProgress.park(chain, entry, Reason.ROW_CHANGED, answer);
       case UNADOPTED -> deliveryProgress.park(chain, entry, Reason.UNADOPTED_ROW, answer);
       case UNDECIDED -> deliveryProgress.parkAsUndecided(chain, entry, answer);
       case FAILED -> retries.take(chain, entry, answer);

@@ -2,7 +2,6 @@ package io.fencepost.core.marks;
 
 import io.fencepost.core.port.Marks;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.MarkChange;
@@ -18,13 +17,13 @@ import java.util.Optional;
  */
 public record LastMark(ShardMark mark, ShardState state, List<Database> databases) {
   /** The state's last reign is this replica's own and has ended, and nothing more is replayed. */
-  public static Optional<LastMark> of(ShardState state, Marks port, int allowedFormat) {
+  public static Optional<LastMark> of(ShardState state, Marks port) {
     List<Database> databases =
         state.queues().all().stream()
             .filter(it -> !it.isPaused())
             .map(ApplyQueue::database)
             .toList();
-    return Markers.markOf(state, state.term(), port, allowedFormat >= Formats.IDLE_MARKS)
+    return Markers.markOf(state, state.term(), port)
         .filter(mark -> state.lineage().lossShownBy().isEmpty())
         .map(mark -> new LastMark(mark, state, databases));
   }

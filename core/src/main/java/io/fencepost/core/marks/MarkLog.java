@@ -9,7 +9,4 @@ public interface MarkLog {
   void add(LineageNote note);
 
   void add(Progress progress, Runnable replayed);
-
-  /** Whether every replica reads that format. See {@link io.fencepost.core.state.Formats}. */
-  boolean mayLog(int format);
 }

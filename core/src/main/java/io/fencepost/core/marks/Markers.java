@@ -8,7 +8,6 @@ import io.fencepost.core.port.Databases;
 import io.fencepost.core.port.Marks;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.AskedKey;
@@ -87,7 +86,7 @@ public final class Markers implements Databases {
 
   /** To be called every few milliseconds while they have work, and otherwise every second. */
   public void tick() {
-    if (!naming && !markers.isEmpty() && log.mayLog(Formats.MARKS)) {
+    if (!naming && !markers.isEmpty()) {
       naming = true;
       LineageNote.Builder note = LineageNote.newBuilder().setName(ports.noise().getAsLong() | 1);
       if (state.lineage().isBlank()) {
@@ -183,7 +182,7 @@ public final class Markers implements Databases {
 
   private void onceCovered(
       int database, List<Write> writes, Runnable send, Consumer<String> failed) {
-    if (writes.isEmpty() || !log.mayLog(Formats.MARKS)) {
+    if (writes.isEmpty()) {
       send.run();
     } else {
       long highestToken = writes.stream().mapToLong(Write::getToken).max().orElseThrow();
@@ -241,10 +240,10 @@ public final class Markers implements Databases {
 
   /** Names the last entry that was replayed. Empty until the reign's name is in the log. */
   Optional<ShardMark> presentMark() {
-    return markOf(state, term, port(), log.mayLog(Formats.IDLE_MARKS));
+    return markOf(state, term, port());
   }
 
-  static Optional<ShardMark> markOf(ShardState state, long term, Marks port, boolean maySayIdle) {
+  static Optional<ShardMark> markOf(ShardState state, long term, Marks port) {
     return state
         .lineage()
         .named(state.reign())
@@ -257,7 +256,7 @@ public final class Markers implements Databases {
                     .setReign(reign)
                     .setTerm(term)
                     .setIndex(port.replayedIndex())
-                    .setIdleSince(maySayIdle ? state.lineage().idleSince() : 0)
+                    .setIdleSince(state.lineage().idleSince())
                     .build());
   }
 

@@ -11,11 +11,6 @@ public interface Log {
   /** Calls back once a majority has accepted this leader in a round begun after this call. */
   void confirm(long term, Runnable confirmed);
 
-  /** Whether a round shares its packets, syncs and wake-ups with those of other shards. */
-  default boolean hasCheapRounds() {
-    return false;
-  }
-
   /**
    * The voters whose disks have no room for new writes, unless a majority has room. The log still
    * takes what it is given.

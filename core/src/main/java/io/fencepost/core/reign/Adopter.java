@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.compare.RowOverlay;
 import io.fencepost.core.state.Fates;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.GivenUp;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.core.state.Records;
@@ -427,8 +426,7 @@ final class Adopter {
   private boolean settle(Turn turn, Judged judged) {
     if (judged.adoption().kind() != Adoption.Kind.ADOPTED) {
       finish(turn.wanted(), judged.adoption());
-    } else if (judged.part() == null && !reign.proposals().mayLog(Formats.ADOPTED_TOKENS)) {
-      finish(turn.wanted(), Adoption.unavailable("An upgrade is unfinished."));
+
     } else if (reign.proposals().isFull()) {
       finish(turn.wanted(), Adoption.unavailable(reign.proposals().whyFull().getDetail()));
     } else {

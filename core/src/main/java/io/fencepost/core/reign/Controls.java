@@ -6,7 +6,6 @@ import io.fencepost.core.base.Failures;
 import io.fencepost.core.courier.Courier;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.EarlierOffers;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.Failure;
@@ -89,8 +88,7 @@ final class Controls {
       done.accept(Optional.of(Outcomes.LOG_FULL));
     } else if (!ownsEntityOf(control)) {
       done.accept(refusal(Code.NOT_LEADER, "Another shard owns this entity."));
-    } else if (!context.proposals().mayLog(Formats.neededBy(control))) {
-      done.accept(Optional.of(Formats.NOT_REACHED));
+
     } else if (control.hasGiveUp()) {
       giveUp(queue, control.getGiveUp(), done);
     } else if (control.getPaused()) {
@@ -113,7 +111,7 @@ final class Controls {
             .setImportBookmark(queue.bookmarkAfterPause(context.proposals().timeMillis()))
             .build();
     boolean wasInterrupted = queue.isPaused() && queue.database().getImporting();
-    return wasInterrupted && context.proposals().mayLog(Formats.neededBy(both)) ? both : resumption;
+    return wasInterrupted ? both : resumption;
   }
 
   private static QueueControl withItsReach(QueueControl control, ApplyQueue queue) {
@@ -180,9 +178,9 @@ final class Controls {
                     .setUnsure(chain.getReason() == ParkedChain.Reason.UNDECIDED)
                     .setAtMs(nowMillis)
                     .setDatesData(true)
+                    .setNotesLoss(true)
                     .setMessage(chain.getMessage()))
         .map(it -> it.setKeepsRow(queue.meetsRow(wish.getEntity(), wish.getToken())))
-        .map(it -> it.setNotesLoss(context.proposals().mayLog(Formats.WAITING)))
         .ifPresent(control::setGiveUp);
     propose(
         control.build(),

@@ -10,7 +10,6 @@ import com.google.common.collect.SetMultimap;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.courier.Courier;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Progress;
@@ -63,9 +62,7 @@ final class DeliveryWatches {
   /** Why no request could wait for those databases, if none could. */
   static @Nullable Failure flawOf(List<String> databases, Context reign) {
     for (String database : databases) {
-      if (!reign.proposals().mayLog(Formats.WAITING)) {
-        return Failures.CANNOT_WAIT_YET;
-      } else if (reign.state().queues().named(database) == null) {
+      if (reign.state().queues().named(database) == null) {
         return Failures.unknownDatabase(database);
       }
     }

@@ -2,7 +2,6 @@ package io.fencepost.core.reign;
 
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Event;
@@ -12,19 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Which events a reign takes. A refusal speaks for one copy, and uses up no token or key. */
 final class EventTypes {
-  private static final Failure NOT_YET =
-      Failures.ofThisCopy(
-          Code.INVALID,
-          "Events are refused until every node runs a version that has them. Finish the upgrade. `fencepost status` names the nodes that are left.");
 
   private EventTypes() {}
 
   static @Nullable Failure refusalOf(List<Event> events, Context reign) {
     for (Event event : events) {
       ApplyQueue queue = reign.state().queues().open(event.getDatabase());
-      if (!reign.proposals().mayLog(Formats.EVENTS)) {
-        return NOT_YET;
-      } else if (queue == null) {
+      if (queue == null) {
         return Failures.unknownDatabase(event.getDatabase());
       } else if (!takes(queue.database(), event.getType())) {
         return Failures.ofThisCopy(

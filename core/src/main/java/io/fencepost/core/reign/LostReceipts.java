@@ -6,7 +6,6 @@ import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.request.KeyTraces;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.Code;
@@ -69,8 +68,7 @@ final class LostReceipts {
 
   /** The patch's update, with what its databases are to keep of its key. */
   Step traced(Step step, Call patch) {
-    if (!patch.request().getPatch().hasIdempotencyKey()
-        || !reign.proposals().mayLog(Formats.KEY_TRACES)) {
+    if (!patch.request().getPatch().hasIdempotencyKey()) {
       return step;
     }
     KeyTrace trace = traceOf(patch);

@@ -21,7 +21,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -62,7 +61,7 @@ final class Proposals implements ProgressLog, MarkLog {
   private final boolean mayNeedClock;
   private final RoundGap gap;
   private final ReplacedParts replacedParts;
-  private final IntSupplier allowedFormat;
+
   private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
   private long nextSequence;
@@ -72,8 +71,8 @@ final class Proposals implements ProgressLog, MarkLog {
   private long unreplayedBytes;
   private double latencyNanos;
 
-  Proposals(Ports ports, long term, ShardState state, RoundGap gap, IntSupplier allowedFormat) {
-    this.allowedFormat = allowedFormat;
+  Proposals(Ports ports, long term, ShardState state, RoundGap gap) {
+
     this.ports = ports;
     this.term = term;
     this.gap = gap;
@@ -103,11 +102,6 @@ final class Proposals implements ProgressLog, MarkLog {
   @Override
   public long latencyNanos() {
     return (long) latencyNanos;
-  }
-
-  @Override
-  public boolean mayLog(int format) {
-    return format <= allowedFormat.getAsInt();
   }
 
   /** Any entry with this sequence number or a higher one is proposed later than now. */
@@ -145,9 +139,7 @@ final class Proposals implements ProgressLog, MarkLog {
   void add(Intent intent, LongConsumer replayed, Runnable ended) {
     Batch batch = batchFor(intent.getSerializedSize());
     batch.entry.addIntents(intent);
-    if (mayLog(Formats.RESUMPTIONS)) {
-      replacedParts.announce(intent, batch.entry);
-    }
+    replacedParts.announce(intent, batch.entry);
     batch.onReplay.add(replayed);
     batch.onEnd.add(ended);
   }
@@ -267,10 +259,8 @@ final class Proposals implements ProgressLog, MarkLog {
     batch.proposedNanos = nowNanos;
     lastProposedNanos = nowNanos;
     // On one beat, the entries of all idle shards share a packet and a sync.
-    idleEntryNanos = nowNanos + (gap.cheap() ? Beat.IDLE.nanosAfter(wallMicros) : IDLE_ENTRY_NANOS);
+    idleEntryNanos = nowNanos + Beat.IDLE.nanosAfter(wallMicros);
     inFlight.add(batch);
-    LogEntry entry = Formats.stamp(batch.entry);
-    checkState(mayLog(entry.getFormat()), "Not every replica reads format %s", entry.getFormat());
-    ports.log().propose(term, entry);
+    ports.log().propose(term, Formats.stamp(batch.entry));
   }
 }

@@ -15,7 +15,6 @@ import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.state.ApplyQueue;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.Restored;
 import io.fencepost.core.state.ShardState;
@@ -37,7 +36,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
@@ -76,28 +74,23 @@ public final class Reign {
   /** Marks came with the same format as conflicts, so a shard that has none may predate both. */
   private boolean mayPredateConflicts;
 
-  /**
-   * The state has just replayed {@code begin}.
-   *
-   * @param allowedFormat the newest that every replica reads
-   */
+  /** The state has just replayed {@code begin}. */
   public Reign(
       BeginReign begin,
       ShardState state,
       Settings settings,
       Ports shardPorts,
-      Optional<Marking> marking,
-      IntSupplier allowedFormat) {
+      Optional<Marking> marking) {
     term = begin.getTerm();
     awaitsResuming = Restored.isAnyAt(Database.RestoreStage.WAITING, state.queues());
     isDrill = Restored.isAnyAt(Database.RestoreStage.DRILL, state.queues());
     Ports ports = guard.over(shardPorts);
-    RoundGap gap = new RoundGap(settings.roundMicros() * 1_000L, shardPorts.log().hasCheapRounds());
+    RoundGap gap = new RoundGap(settings.roundMicros() * 1_000L);
     LongSupplier budgetBytes =
         settings.backlogBudgetBytes() > 0 ? settings::backlogBudgetBytes : ports.diskBudgetBytes();
     Share share = shardPorts.otherShards().commons().join();
     Timers timers = new Timers(ports.nanoClock());
-    Proposals proposals = new Proposals(ports, term, state, gap, allowedFormat);
+    Proposals proposals = new Proposals(ports, term, state, gap);
     ReadAhead readAhead = new ReadAhead(ports.workers(), state, share);
     context =
         new Context(
@@ -299,7 +292,7 @@ public final class Reign {
 
   private void runCouriers() {
     // This is logged before the first name, so that the next reign does it if this one ends first.
-    if (mayPredateConflicts && context.proposals().mayLog(Formats.CONFLICTS)) {
+    if (mayPredateConflicts) {
       mayPredateConflicts = false;
       couriers.forEach(Courier::retryRejected);
     }

@@ -1,7 +1,6 @@
 package io.fencepost.core.reign;
 
 import io.fencepost.core.base.Failures;
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
@@ -40,7 +39,7 @@ final class Tokens {
 
   /** The first of that many tokens in a row, or 0 if the next block is not yet in the log. */
   long take(int count) {
-    if (awaitsDigests && proposals.mayLog(Formats.CHANGED_ROWS)) {
+    if (awaitsDigests) {
       awaitsDigests = false;
       long last = next - 1;
       proposals.addOther(entry -> entry.setDigestsAfter(last), () -> {}, () -> {});

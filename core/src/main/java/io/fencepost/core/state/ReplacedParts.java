@@ -39,7 +39,7 @@ public final class ReplacedParts {
     digestsAfter = image.hasDigestsAfter() ? image.getDigestsAfter() : NOT_BEGUN;
   }
 
-  /** Whether a leader is to log {@code digests_after}, as soon as every replica can follow. */
+  /** Whether a leader is to log {@code digests_after}. */
   public boolean awaitsBeginning() {
     return digestsAfter == NOT_BEGUN
         && queues.all().stream().anyMatch(queue -> keepsDigests(queue.database()));

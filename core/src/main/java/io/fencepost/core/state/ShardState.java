@@ -68,7 +68,7 @@ public final class ShardState {
 
   /** The storage must be as it was when the image was taken; both are empty for a new replica. */
   public ShardState(Storage storage, ShardImage image) {
-    format = Math.max(Formats.USUAL, Formats.checked(image.getFormat()));
+    format = Math.max(Formats.OLDEST, Formats.checked(image.getFormat()));
     queues = new ApplyQueues(storage, image);
     records = new Records(storage, queues::isListed);
     replacedParts = new ReplacedParts(queues, records, image);
@@ -172,11 +172,6 @@ public final class ShardState {
     return commitMicros;
   }
 
-  /** The newest of any entry so far. A replica that cannot read it cannot have come this far. */
-  public int format() {
-    return format;
-  }
-
   /**
    * Whether a past whose receipts are lost may have delivered that token to the database. One that
    * was taken back may have got it before its removal.
@@ -259,9 +254,7 @@ public final class ShardState {
             .setDatabasesVersion(queues.version())
             .setReceipts(receipts.image());
     replacedParts.addTo(image);
-    if (format >= Formats.MARKS) {
-      image.setLineage(lineage.image());
-    }
+    image.setLineage(lineage.image());
     List<Supplier<QueueImage>> queueImages = queues.all().stream().map(ApplyQueue::image).toList();
     return () -> image.addAllQueues(queueImages.stream().map(Supplier::get).toList()).build();
   }

@@ -7,7 +7,6 @@ import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.common.util.TimeoutMode;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import io.fencepost.core.state.Formats;
 import io.fencepost.node.http.EntityCall;
 import io.fencepost.node.http.EntityRequests;
 import io.fencepost.node.http.EntityResponses;
@@ -61,8 +60,7 @@ final class EntityService implements HttpService {
     // The relay bounds its own wait, and only it knows the outcome if that runs out.
     context.clearRequestTimeout();
     Optional<DeliveryWait> wait = call.onceSaved().map(it -> new DeliveryWait(request, it));
-    return OlderLeaders.send(request, router.charter(), it -> send(context, router, it, ticket))
-        .thenApply(response -> withoutEarlyLogTime(response, router))
+    return send(context, router, request, ticket)
         .thenCompose(
             response -> {
               CompletableFuture<DeliveryReport> deliveries =
@@ -79,13 +77,6 @@ final class EntityService implements HttpService {
                     return EntityResponses.render(request, response, report);
                   });
             });
-  }
-
-  /** A caller that has heard the time dates its keys, which an older node takes for plain ones. */
-  private static Response withoutEarlyLogTime(Response response, Router router) {
-    return Formats.reachedBy(router.charter()) < Formats.DATED_KEYS
-        ? response.toBuilder().clearLogTimeMs().build()
-        : response;
   }
 
   private static CompletableFuture<Response> send(

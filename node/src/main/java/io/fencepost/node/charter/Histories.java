@@ -1,10 +1,8 @@
 package io.fencepost.node.charter;
 
 import io.fencepost.core.Shard;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
-import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.Origin;
 import io.fencepost.protocol.PlacementStep;
 import io.fencepost.protocol.ShardLayout;
@@ -57,13 +55,9 @@ public final class Histories {
    * until that has ended, no earlier part counts before its row has been compared.
    *
    * @param highestToken no database holds a higher one, and every shard leaps from there
-   * @param answering if one of them is too old for this, the charter stays as it is
    */
-  public static Charter doubtingParts(
-      Charter overridden, long highestToken, List<NodeReport> answering) {
-    return answering.stream().allMatch(it -> it.getFormat() >= Formats.COMPARING_OVERRIDES)
-        ? doubtingPartsThrough(overridden, highestToken + Shard.FORGOTTEN_TOKENS / 2)
-        : overridden;
+  public static Charter doubtingParts(Charter overridden, long highestToken) {
+    return doubtingPartsThrough(overridden, highestToken + Shard.FORGOTTEN_TOKENS / 2);
   }
 
   /** The same, with the doubts that another charter has, if it has any. */

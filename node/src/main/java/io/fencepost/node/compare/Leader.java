@@ -4,8 +4,6 @@ import io.fencepost.core.Shard;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.compare.Repair;
 import io.fencepost.core.compare.Unanswerable;
-import io.fencepost.core.request.KeyTraces;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.QueueControl;
@@ -21,9 +19,6 @@ public final class Leader {
   private final Executor shardThread;
   private final Function<Database, Target> targets;
 
-  /** As of the last question, which no repair can be planned without. */
-  private volatile Optional<KeyTraces> keyTraces = Optional.empty();
-
   public Leader(Shard shard, Executor shardThread, Function<Database, Target> targets) {
     this.shard = shard;
     this.shardThread = shardThread;
@@ -33,10 +28,7 @@ public final class Leader {
   /** The answer comes on the shard's thread, so whatever follows must move to another. */
   <T> CompletableFuture<T> ask(Function<Expectations, CompletableFuture<T>> question) {
     return CompletableFuture.supplyAsync(
-            () -> {
-              keyTraces = shard.keyTraces();
-              return question.apply(shard.expectations().orElseThrow(Unanswerable::notLeader));
-            },
+            () -> question.apply(shard.expectations().orElseThrow(Unanswerable::notLeader)),
             shardThread)
         .thenCompose(answer -> answer);
   }
@@ -47,16 +39,14 @@ public final class Leader {
     shardThread.execute(() -> shard.control(control.build(), outcome::complete));
     return outcome.thenAccept(
         failure -> {
-          if (failure.equals(Optional.of(Formats.NOT_REACHED))) {
-            throw new Refused(Formats.NOT_REACHED.getDetail() + " Upgrade all the nodes first.");
-          } else if (failure.isPresent()) {
+          if (failure.isPresent()) {
             throw new Unanswerable(failure.get().getDetail());
           }
         });
   }
 
   Repair traced(Repair repair) {
-    return keyTraces.map(repair::traced).orElse(repair);
+    return repair.traced(shard.keyTraces());
   }
 
   Target target(Database database) {

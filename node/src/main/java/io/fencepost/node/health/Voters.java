@@ -89,7 +89,7 @@ record Voters(
 
   /**
    * Replicas fill alike, and news of the others is a moment old. Without a margin two would leave
-   * at once, each trusting in the other. A node of an earlier version tells of no margin.
+   * at once, each trusting in the other.
    */
   private static boolean hasRoomToSpare(NodeHealth voter) {
     return !voter.getShortOfDisk() && (!voter.hasSpareBytes() || voter.getSpareBytes() > 0);

@@ -1,6 +1,5 @@
 package io.fencepost.node.history;
 
-import io.fencepost.core.state.Formats;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.node.salvage.Copies;
@@ -90,12 +89,11 @@ final class Refounding {
     next.addOverrides(number)
         .setHighestToken(Math.max(highestToken, before.getHighestToken()))
         .setForgottenShards(next.getSkippedShards())
-        .setFormat(Math.max(before.getFormat(), Formats.MARKS))
         .setVersion(before.getVersion() + SKIPPED_VERSIONS)
         .setDatabasesVersion(before.getDatabasesVersion() + SKIPPED_VERSIONS)
         .clearLeaptTerm();
     Charter checked = Charters.checkedAfter(before, next.build());
-    return Histories.doubtingParts(checked, highestToken, census.reports());
+    return Histories.doubtingParts(checked, highestToken);
   }
 
   /** A node that has missed the earlier override too has yet to found those histories. */

@@ -1,6 +1,5 @@
 package io.fencepost.node.placement;
 
-import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.Restored;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
@@ -102,13 +101,11 @@ public final class DatabaseChanges {
     }
     checkUnchanged(charter.getDatabases(index), wish);
     Charter.Builder next = nextList(charter);
-    if (Formats.reachedBy(charter) >= Formats.FORMER_FENCES) {
-      List<String> places = DatabaseSpec.fences(charter.getDatabases(index));
-      next.addFormerFencesBuilder().setDatabase(wish.getId()).setHeir(wish.getId());
-      next.getFormerFencesBuilderList().stream()
-          .filter(it -> it.getHeir() == wish.getId())
-          .forEach(it -> it.clearPlaces().addAllPlaces(places));
-    }
+    List<String> places = DatabaseSpec.fences(charter.getDatabases(index));
+    next.addFormerFencesBuilder().setDatabase(wish.getId()).setHeir(wish.getId());
+    next.getFormerFencesBuilderList().stream()
+        .filter(it -> it.getHeir() == wish.getId())
+        .forEach(it -> it.clearPlaces().addAllPlaces(places));
     return next.removeDatabases(index)
         .setLastRemovedDatabase(Math.max(charter.getLastRemovedDatabase(), wish.getId()))
         .build();

@@ -1,7 +1,6 @@
 package io.fencepost.node.placement;
 
 import io.fencepost.core.Shard;
-import io.fencepost.core.state.Formats;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
@@ -23,8 +22,6 @@ final class Leaps {
   static Charter inTerm(long term, Charter charter) {
     if (Math.abs(term - charter.getLeaptTerm()) < Shard.FORGOTTEN_TERMS) {
       return charter;
-    } else if (Formats.reachedBy(charter) < Formats.REAL_DATABASES) {
-      return charter; // The shards could not log the list's new version.
     }
     int highestDatabase =
         charter.getDatabasesList().stream()
@@ -40,11 +37,9 @@ final class Leaps {
         .build();
   }
 
-  /** An earlier version would still give a new shard one of the skipped ids. */
   static boolean isUnfinished(Charter charter) {
-    return (charter.getForgottenShards() < charter.getSkippedShards()
-            || charter.getShutOutCount() > 0)
-        && charter.getFormat() >= Formats.LISTED_OVERRIDES;
+    return charter.getForgottenShards() < charter.getSkippedShards()
+        || charter.getShutOutCount() > 0;
   }
 
   /** Only once the listed shards serve every key, for until then another may hold the last copy. */

@@ -114,10 +114,10 @@ final class NodeChanges {
           name);
     } else if (node.hasCharter() || node.getHoldsUnknownData()) {
       throw new Refusal("%s holds data. Start it on an empty folder.", name);
-    } else if (Math.max(node.getFormat(), Formats.USUAL) < Formats.reachedBy(charter)) {
+    } else if (node.getFormat() < Math.max(charter.getFormat(), Formats.ONE_ENGINE)) {
       throw new Refusal(
           "%s runs an older version than this cluster, which has reached format %d. Upgrade it first.",
-          name, Formats.reachedBy(charter));
+          name, Math.max(charter.getFormat(), Formats.ONE_ENGINE));
     } else if (!member.getAddress().equals(address)) {
       throw new Refusal(
           "The node at %s gives its address as %s. Add it by that, or correct its config.",
@@ -253,8 +253,7 @@ final class NodeChanges {
           shard.getId(), Charters.MAX_SHARDS);
     }
     Charter.Builder next = Steps.beginSplit(charter, shard).toBuilder();
-    next.getShardsBuilder(Layouts.indexOf(charter, shard.getId()))
-        .setSplitByHand(Formats.reachedBy(charter) >= Formats.SPLITS_BY_HAND);
+    next.getShardsBuilder(Layouts.indexOf(charter, shard.getId())).setSplitByHand(true);
     return next.build();
   }
 

@@ -1,6 +1,5 @@
 package io.fencepost.node.placement;
 
-import io.fencepost.core.state.Formats;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.protocol.Charter;
 
@@ -40,7 +39,6 @@ final class Overrides {
     long versions =
         overrides * SKIPPED_VERSIONS + (mayHaveUnlisted(charter) ? UNLISTED_VERSIONS : 0);
     return charter.toBuilder()
-        .setFormat(Math.max(charter.getFormat(), Formats.LISTED_OVERRIDES))
         .setVersion(charter.getVersion() + versions)
         .setDatabasesVersion(charter.getDatabasesVersion() + versions);
   }

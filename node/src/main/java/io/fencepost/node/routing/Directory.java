@@ -2,6 +2,7 @@ package io.fencepost.node.routing;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.core.state.Formats;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.charter.Histories;
 import io.fencepost.protocol.Charter;
@@ -296,16 +297,17 @@ final class Directory implements AutoCloseable {
       answered(map);
     }
 
-    /** A node of another cluster at a member's address is as good as silent. */
+    /** A node of another cluster, or one that cannot be a peer, is as good as silent. */
     private void answered(@Nullable ClusterMap map) {
-      if (map == null || !Charters.isSameFounding(foundingOf(map), charter)) {
+      if (map == null
+          || map.getFormat() < Formats.ONE_ENGINE
+          || !Charters.isSameFounding(foundingOf(map), charter)) {
         noteHealth(null);
         heard(null);
         return;
       }
       answeredOrAfreshNanos = System.nanoTime();
-      // A node of an earlier version tells only of its room.
-      noteHealth(map.getHealth().toBuilder().setShortOfDisk(map.getShortOfDisk()).build());
+      noteHealth(map.getHealth());
       onAnswer.accept(member.getName(), askedNanos);
       heard(map.getLeadersList());
       if (map.hasCharter() && adopt(map.getCharter())) {

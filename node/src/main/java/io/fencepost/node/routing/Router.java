@@ -2,6 +2,7 @@ package io.fencepost.node.routing;
 
 import com.linecorp.armeria.client.UnprocessedRequestException;
 import io.fencepost.core.request.Caller;
+import io.fencepost.core.state.Formats;
 import io.fencepost.node.shard.Shards;
 import io.fencepost.node.traffic.Sampler;
 import io.fencepost.protocol.AdminGrpc;
@@ -116,9 +117,7 @@ public final class Router implements AutoCloseable {
     } else {
       map.putAllLogTimesMs(shards.logTimesMillis());
     }
-    return map.addAllLeaders(leaders.values())
-        .setShortOfDisk(shards.health().room().isShort())
-        .build();
+    return map.addAllLeaders(leaders.values()).setFormat(Formats.NEWEST).build();
   }
 
   private static ClusterMap.Builder briefMap(Charter charter) {

@@ -231,10 +231,7 @@ public final class FenceOwners {
   }
 
   private static List<QueueReport> queuesOf(Database database, ShardReports shards) {
-    return shards.counted().stream()
-        .flatMap(leader -> leader.report().getQueuesList().stream())
-        .filter(queue -> queue.getDatabaseId() == database.getId())
-        .toList();
+    return queuesOf(database, shards.counted());
   }
 
   static Usage judge(Database database, Charter charter, List<NodeReport> answers) {
@@ -244,7 +241,7 @@ public final class FenceOwners {
 
   static Usage judgeByUpdates(Database database, Charter charter, List<NodeReport> answers) {
     ShardReports shards = new ShardReports(charter, answers);
-    List<QueueReport> queues = queuesOfAnyVersion(database, shards.counted());
+    List<QueueReport> queues = queuesOf(database, shards);
     return judge(shards, queues, QueueReport::getOffered);
   }
 
@@ -252,8 +249,7 @@ public final class FenceOwners {
   static Usage judgePause(Database database, Charter charter, List<NodeReport> answers) {
     ShardReports shards = new ShardReports(charter, answers);
     List<QueueReport> queues =
-        queuesOfAnyVersion(
-            database, shards.counted().stream().filter(shards::isConfirmed).toList());
+        queuesOf(database, shards.counted().stream().filter(shards::isConfirmed).toList());
     if (!queues.stream().allMatch(FenceOwners::isPaused)) {
       return Usage.USED;
     }
@@ -272,13 +268,10 @@ public final class FenceOwners {
     return queues.stream().anyMatch(FenceOwners::isPaused) ? Usage.PAUSED : Usage.NEW;
   }
 
-  /** Older leaders give only the name. */
-  private static List<QueueReport> queuesOfAnyVersion(
-      Database database, List<ShardReports.Leader> leaders) {
+  private static List<QueueReport> queuesOf(Database database, List<ShardReports.Leader> leaders) {
     return leaders.stream()
         .flatMap(leader -> leader.report().getQueuesList().stream())
-        .filter(queue -> queue.getDatabase().equals(database.getName()))
-        .filter(queue -> queue.getDatabaseId() == 0 || queue.getDatabaseId() == database.getId())
+        .filter(queue -> queue.getDatabaseId() == database.getId())
         .toList();
   }
 

@@ -102,7 +102,7 @@ final class StatusAdvice {
             .toList();
     if (!old.isEmpty()) {
       warnings.add(
-          "An upgrade is unfinished. Upgrade and start %s, so that every node reads format %d. Until then, commands that an older version could not follow are refused."
+          "An upgrade is unfinished. Upgrade and start %s, so that every node reads format %d. "
               .formatted(String.join(" and ", old), newest));
     }
   }

@@ -1,6 +1,5 @@
 package io.fencepost.node.status;
 
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.Member;
@@ -67,7 +66,7 @@ final class StatusSummary {
     findings.checkUpgrade(charter.getFormat(), nodes);
     return new ClusterStatus(
         charter.getClusterId(),
-        Formats.reachedBy(charter),
+        charter.getFormat(),
         complete,
         nodes.stream()
             .map(ClusterStatus.Node::name)

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.grpc.GrpcService;
+import io.fencepost.core.state.Formats;
 import io.fencepost.node.ClaimedPorts;
 import io.fencepost.node.DeadeningProxy;
 import io.fencepost.protocol.Charter;
@@ -55,6 +56,7 @@ class DirectoryTest {
   private final AtomicReference<SocketAddress> firstCaller = new AtomicReference<>();
   private volatile boolean failsFirstConnection;
   private volatile long questionsWaitMillis;
+  private volatile int peersFormat = Formats.NEWEST;
   private volatile ClusterMap peersMap = ClusterMap.getDefaultInstance();
 
   @Test
@@ -116,7 +118,8 @@ class DirectoryTest {
 
   @Test
   void aPeerIsAskedAgainThoughItsAnswerCouldNotBeDealtWith() {
-    peersMap = ClusterMap.newBuilder().setShortOfDisk(true).build();
+    peersMap =
+        ClusterMap.newBuilder().setHealth(NodeHealth.newBuilder().setShortOfDisk(true)).build();
     try (Server server = startPeer();
         Peers peers = new Peers(AllowedHosts.ANY);
         Directory directory = directoryOf(server, peers)) {
@@ -177,8 +180,24 @@ class DirectoryTest {
   }
 
   @Test
+  void aNodeOfAnEarlierReleaseIsAsGoodAsSilent() {
+    peersFormat = 0;
+    try (Server server = startPeer();
+        Peers peers = new Peers(AllowedHosts.ANY);
+        Directory directory = directoryOf(server, peers)) {
+      directory.start();
+      await().atMost(PATIENCE).until(() -> knownVersions.size() > 1);
+      assertThat(directory.view().reachable()).doesNotContain("b");
+
+      peersFormat = Formats.NEWEST;
+      await().atMost(PATIENCE).until(() -> directory.view().reachable().contains("b"));
+    }
+  }
+
+  @Test
   void aPeerCountsAsShortOfDiskOnlyWhileItAnswers() {
-    peersMap = ClusterMap.newBuilder().setShortOfDisk(true).build();
+    peersMap =
+        ClusterMap.newBuilder().setHealth(NodeHealth.newBuilder().setShortOfDisk(true)).build();
     AtomicReference<Map<String, NodeHealth>> told = new AtomicReference<>(Map.of());
     try (Server server = startPeer();
         Peers peers = new Peers(AllowedHosts.ANY);
@@ -310,7 +329,7 @@ class DirectoryTest {
               return;
             }
             knownVersions.add(request.getKnownVersion());
-            ClusterMap map = peersMap;
+            ClusterMap map = peersMap.toBuilder().setFormat(peersFormat).build();
             Runnable reply =
                 () -> {
                   answer.onNext(map);

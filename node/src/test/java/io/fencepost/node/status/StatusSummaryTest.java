@@ -193,7 +193,7 @@ class StatusSummaryTest {
     ClusterStatus status =
         StatusSummary.of(old, List.of(node("a"), node("b").toBuilder().clearFormat().build()));
 
-    assertThat(status.format()).isEqualTo(Formats.USUAL);
+    assertThat(status.format()).isZero();
     assertThat(status.nodes())
         .extracting(ClusterStatus.Node::format)
         .containsExactly(Formats.NEWEST, 0, 0);

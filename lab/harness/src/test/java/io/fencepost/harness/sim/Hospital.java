@@ -9,7 +9,6 @@ import io.fencepost.core.compare.Expected;
 import io.fencepost.core.compare.NextUpdate;
 import io.fencepost.core.compare.Pair;
 import io.fencepost.core.compare.Repair;
-import io.fencepost.core.state.Formats;
 import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.EntityRecord;
@@ -61,13 +60,9 @@ final class Hospital {
   private long lastId;
 
   Hospital(Settings settings) {
-    this(settings, Formats.NEWEST);
-  }
 
-  /** Its cluster has reached only that format. */
-  Hospital(Settings settings, int format) {
     group = new Cluster(world, settings, List.of("records", "pharmacy"), 1, 1, 1).groups.get(0);
-    group.nodes.forEach(it -> it.shard().limitFormat(format));
+
     node = group.nodes.get(0);
     pass(Duration.ofMillis(200));
   }

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.core.base.Settings;
-import io.fencepost.core.state.Formats;
 import io.fencepost.harness.sim.DatabaseModel.Health;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.ParkedChain;
@@ -107,17 +106,6 @@ class StuckEntitiesTest {
     assertThat(queue().getState()).isEqualTo(QueueReport.State.DOWN);
 
     assertOthersArrive(List.of(), 10);
-  }
-
-  @Test
-  void inMidUpgradeItIsOnlySetAside() {
-    hospital = new Hospital(Settings.DEFAULTS, Formats.REAL_DATABASES);
-    pharmacy = hospital.group.database(PHARMACY);
-    List<String> stuck = lockAndUpdate(1, 1);
-
-    assertOthersArrive(stuck, 40);
-
-    assertThat(queue().getParked()).isZero();
   }
 
   private List<String> lockAndUpdate(int entities, int updates) {

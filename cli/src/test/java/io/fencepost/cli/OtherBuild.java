@@ -5,26 +5,28 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** The fencepost command of an earlier commit, built from the repository's history. */
-record EarlierVersion(Path jars, boolean hasOneLog) {
+/**
+ * The fencepost command of an earlier commit in the repository's history, or of the next release.
+ */
+record OtherBuild(Path jars, boolean hasOneLog) {
   private static final int LACKS_HISTORY = 3;
 
   /** Skips the test in a copy that lacks the history. */
-  static EarlierVersion of(String commit) throws IOException, InterruptedException {
+  static OtherBuild of(String commit) throws IOException, InterruptedException {
     CommandRun build = CommandRun.of(new ProcessBuilder("../lab/harness/earlier-build", commit));
     assumeFalse(build.exitCode() == LACKS_HISTORY, "No upgrade was tested. " + build.err());
-    return new EarlierVersion(Path.of(build.assertSucceeded().out().strip()), false);
+    return new OtherBuild(Path.of(build.assertSucceeded().out().strip()), false);
   }
 
   /** This very code, as the release that will follow it: with a newer format and greeting. */
-  static EarlierVersion next() throws IOException, InterruptedException {
+  static OtherBuild next() throws IOException, InterruptedException {
     CommandRun build = CommandRun.of(new ProcessBuilder("../lab/harness/next-build"));
-    return new EarlierVersion(Path.of(build.assertSucceeded().out().strip()), false);
+    return new OtherBuild(Path.of(build.assertSucceeded().out().strip()), false);
   }
 
   /** For a version that had two engines, and ran SOFAJRaft by default. */
-  EarlierVersion withOneLog() {
-    return new EarlierVersion(jars, true);
+  OtherBuild withOneLog() {
+    return new OtherBuild(jars, true);
   }
 
   CommandRun run(Path cluster, Object... arguments) throws IOException, InterruptedException {
