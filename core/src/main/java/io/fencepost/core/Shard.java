@@ -181,6 +181,14 @@ public final class Shard {
         .collect(toMap(queue -> queue.database().getId(), ApplyQueue::bytes));
   }
 
+  /** The ids of the databases that are paused or have gone back, and so may have to be rewound. */
+  public List<Integer> databasesInDoubt() {
+    return state.queues().all().stream()
+        .filter(queue -> queue.isPaused() || queue.witnesses().alarm().isPresent())
+        .map(queue -> queue.database().getId())
+        .toList();
+  }
+
   /** As far as this replica has replayed. */
   public long tokenCeiling() {
     return state.tokenCeiling();
@@ -246,7 +254,7 @@ public final class Shard {
   }
 
   public void replay(LogEntry entry) {
-    Replayed replayed = state.replay(entry, ports.splits());
+    Replayed replayed = state.replay(entry, ports.splits(), ports.kept());
     if (replayed == Replayed.APPLIED) {
       leaderClock.replayed(entry.getTimeMs(), nowMillis());
     }

@@ -53,6 +53,7 @@ public final class StatusText {
             "OUT/S>",
             "PARKED>",
             "BUDGET>",
+            "KEPT>",
             "CATCH-UP");
     for (ClusterStatus.Database database : status.databases()) {
       table.add(
@@ -65,6 +66,7 @@ public final class StatusText {
           Math.round(database.drainRate()),
           database.parked(),
           percent(database.budgetUsed()),
+          duration(database.keptMs()),
           catchUp(database));
     }
     return table.toString();

@@ -68,6 +68,8 @@ final class RetriedUpdatesTest implements RetriedUpdates.Observer {
         0,
         0,
         0,
+        0,
+        0,
         null,
         null);
   }

@@ -25,6 +25,8 @@ import io.fencepost.protocol.Limits;
  * @param backlogBudgetBytes what all backlogs of one shard may hold; 0 takes a share of the disk
  * @param receiptBudgetBytes what one shard's receipts of idempotency keys may hold, and likewise
  *     its other receipts that hold parts; 0 takes a share of the disk
+ * @param retainMillis how long a node keeps an update after its database has confirmed it
+ * @param retainBudgetBytes what those may take on a node's disk; 0 takes a share of it
  * @param snapshotBytes how much log is written between two snapshots
  * @param storeMemoryBytes what a node's records and tables may take outside the heap; 0 takes a
  *     share of the machine
@@ -57,6 +59,8 @@ public record Settings(
     int maxCatchUpRate,
     long backlogBudgetBytes,
     long receiptBudgetBytes,
+    long retainMillis,
+    long retainBudgetBytes,
     long snapshotBytes,
     long storeMemoryBytes,
     int suspendAfterMillis,
@@ -81,6 +85,8 @@ public record Settings(
           /* maxCatchUpRate= */ 60_000,
           /* backlogBudgetBytes= */ 0,
           /* receiptBudgetBytes= */ 0,
+          /* retainMillis= */ 10 * 60_000,
+          /* retainBudgetBytes= */ 0,
           /* snapshotBytes= */ 64 << 20,
           /* storeMemoryBytes= */ 0,
           /* suspendAfterMillis= */ 60_000,
@@ -105,6 +111,8 @@ public record Settings(
     atLeast(minCatchUpRate, maxCatchUpRate, "max_catch_up_rate");
     atLeast(0, backlogBudgetBytes, "backlog_budget_bytes");
     atLeast(0, receiptBudgetBytes, "receipt_budget_bytes");
+    atLeast(0, retainMillis, "retain_millis");
+    atLeast(0, retainBudgetBytes, "retain_budget_bytes");
     atLeast(1, snapshotBytes, "snapshot_bytes");
     atLeast(1_000, suspendAfterMillis, "suspend_after_millis");
     atLeast(1_000, replaceAfterMillis, "replace_after_millis");

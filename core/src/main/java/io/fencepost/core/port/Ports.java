@@ -16,6 +16,7 @@ import java.util.function.LongSupplier;
  *     changes with the number of replicas on the node
  * @param noise any number, which a node that goes back in time must not draw again
  * @param otherShards for a database that needs all shards' updates in one order
+ * @param kept for a database that loses updates which it has confirmed
  */
 public record Ports(
     LongSupplier nanoClock,
@@ -29,7 +30,25 @@ public record Ports(
     Splits splits,
     LongSupplier diskBudgetBytes,
     LongSupplier noise,
-    OtherShards otherShards) {
+    OtherShards otherShards,
+    KeptUpdates kept) {
+  /** For a shard that keeps no confirmed update. */
+  public Ports(
+      LongSupplier nanoClock,
+      LongSupplier wallClock,
+      Log log,
+      Storage storage,
+      Databases databases,
+      Workers workers,
+      Workers patchers,
+      Workers fetchers,
+      Splits splits,
+      LongSupplier diskBudgetBytes,
+      LongSupplier noise,
+      OtherShards otherShards) {
+    this(nanoClock, wallClock, log, storage, databases, workers, patchers, fetchers, splits, diskBudgetBytes, noise, otherShards, KeptUpdates.NONE);
+  }
+
   /**
    * For a lone shard whose log never goes back in time unnoticed, and whose workers never queue.
    */
@@ -71,7 +90,11 @@ public record Ports(
         splits,
         diskBudgetBytes,
         noise,
-        otherShards);
+        otherShards, kept);
+  }
+
+  public Ports keeping(KeptUpdates others) {
+    return new Ports(nanoClock, wallClock, log, storage, databases, workers, patchers, fetchers, splits, diskBudgetBytes, noise, otherShards, others);
   }
 
   public Ports beside(OtherShards others) {
@@ -87,6 +110,6 @@ public record Ports(
         splits,
         diskBudgetBytes,
         noise,
-        others);
+        others, kept);
   }
 }

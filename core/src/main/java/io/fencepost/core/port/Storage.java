@@ -1,5 +1,8 @@
 package io.fencepost.core.port;
 
+import java.util.function.Supplier;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,16 @@ public interface Storage {
    */
   default byte @Nullable [] recordIfInMemory(byte[] key) {
     return null;
+  }
+
+  /**
+   * The values that those keys have now, without waiting for the disk. The supplier is to be called
+   * once, on any thread. It gives none if they can no longer be read.
+   */
+  default Supplier<List<byte @Nullable []>> getLater(Table table, List<byte[]> keys) {
+    List<byte @Nullable []> values = new ArrayList<>();
+    keys.forEach(key -> values.add(get(table, key)));
+    return () -> values;
   }
 
   void put(Table table, byte[] key, byte[] value);

@@ -47,6 +47,7 @@ public final class ApplyQueue {
   private final Resumptions resumptions;
   private final Fates fates;
   private final EarlierOffers earlierOffers;
+  private final Trims trims;
   private final Map<String, Long> letBy;
   private Database database;
   private volatile long remappedAtToken;
@@ -87,6 +88,7 @@ public final class ApplyQueue {
     paused = image.getPaused();
     fenceMade = image.getFenceMade();
     catchUpCap = image.getCatchUpCap();
+    trims = new Trims(this, image);
     if (image.hasShedding()) {
       backlog.keepOnly(image.getShedding().getKept());
       shedTo = image.getShedding().getTo();
@@ -153,6 +155,10 @@ public final class ApplyQueue {
 
   public Witnesses witnesses() {
     return witnesses;
+  }
+
+  public Trims trims() {
+    return trims;
   }
 
   public GivenUp givenUp() {
@@ -504,6 +510,7 @@ public final class ApplyQueue {
             .setLiveFromMs(liveFromMillis)
             .setPaused(paused)
             .setFenceMade(fenceMade)
+            .setTrimmed(trims.count())
             .setHasLinks(fates.hasLinks())
             .setCatchUpCap(catchUpCap);
     if (shedTo != null) {

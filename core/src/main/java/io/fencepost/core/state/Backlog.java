@@ -2,6 +2,9 @@ package io.fencepost.core.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
+import io.fencepost.protocol.BacklogEntryId;
+import java.util.function.Supplier;
 import com.google.common.cache.CacheBuilder;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Storage.Table;
@@ -114,6 +117,19 @@ public final class Backlog {
           return chains.size() < most;
         });
     return chains;
+  }
+
+  /** Those entries as they are now, for another thread. See {@link Storage#getLater}. */
+  Supplier<List<QueueEntry>> entriesLater(List<BacklogEntryId> ids) {
+    List<byte[]> keys = ids.stream().map(id -> key(id.getEntity(), id.getToken())).toList();
+    Supplier<List<byte @Nullable []>> values = storage.getLater(Table.BACKLOG, keys);
+    return () ->
+        Streams.zip(
+                keys.stream(),
+                values.get().stream(),
+                (key, value) -> Optional.ofNullable(value).map(it -> entry(key, it)))
+            .flatMap(Optional::stream)
+            .toList();
   }
 
   HashRange kept() {

@@ -2,6 +2,7 @@ package io.fencepost.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fencepost.core.port.KeptUpdates;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Storage;
@@ -181,7 +182,12 @@ public final class ShardState {
     return 0 < token && token <= Math.max(Restored.lostPastThrough(database), beforeRemoval);
   }
 
+  /** For a replica that keeps no confirmed update. */
   public Replayed replay(LogEntry entry, Splits splits) {
+    return replay(entry, splits, KeptUpdates.NONE);
+  }
+
+  public Replayed replay(LogEntry entry, Splits splits, KeptUpdates kept) {
     format = Math.max(format, Formats.checked(entry.getFormat()));
     if (entry.hasBeginReign()) {
       leaderlessMillis += reign == 0 ? 0 : gapBefore(entry);
@@ -221,7 +227,9 @@ public final class ShardState {
       }
     }
     for (Progress progress : entry.getProgressList()) {
-      queues.withId(progress.getDatabase()).replay(progress);
+      ApplyQueue queue = queues.withId(progress.getDatabase());
+      queue.trims().keep(progress, range, wallMillis, kept);
+      queue.replay(progress);
     }
     entry.getControlsList().forEach(this::control);
     if (entry.hasHorizon()) {

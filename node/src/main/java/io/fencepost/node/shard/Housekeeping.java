@@ -84,7 +84,8 @@ final class Housekeeping {
       Supplier<ShardImage> image, Path folder, CompletableFuture<Void> saved) {
     pace.restart();
     Runnable rest = store.beginSnapshot(image, folder);
-    CompletableFuture<Void> founded = childrenFounded;
+    CompletableFuture<Void> founded =
+        CompletableFuture.allOf(childrenFounded, node.kept.whenWritten());
     unbegun = new CompletableFuture<>();
     node.disk.execute(() -> finishSnapshot(founded, rest, saved));
   }
@@ -98,6 +99,7 @@ final class Housekeeping {
    * snapshot that was refused or overtaken is asked for again.
    */
   void reviewRoom(Lane lane, Shard shard) {
+    lane.executeSoon(() -> shard.databasesInDoubt().forEach(node.kept::hold));
     if (isReclaiming.compareAndSet(false, true)) {
       lane.execute(
           () -> {

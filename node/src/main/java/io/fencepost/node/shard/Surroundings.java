@@ -1,5 +1,6 @@
 package io.fencepost.node.shard;
 
+import io.fencepost.node.kept.KeptFiles;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -58,6 +59,7 @@ final class Surroundings implements AutoCloseable {
   final String nodeName;
   final Settings settings;
   final Stores stores;
+  final KeptFiles kept;
   final Holdings holdings = new Holdings();
   final AtomicLong unreplayedBytes = new AtomicLong();
   final Commons commons = new Commons();
@@ -129,6 +131,7 @@ final class Surroundings implements AutoCloseable {
     connections = new Connections(policy, owners, errands, gathering);
     borders = new Borders(data);
     stores = new Stores(settings.storeMemoryBytes());
+    kept = new KeptFiles(data.resolve("kept"), settings, health::room);
     fetchers =
         new ThreadPoolExecutor(
             1, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("fetcher"));
@@ -153,7 +156,7 @@ final class Surroundings implements AutoCloseable {
   void reviewHealth() {
     holdings.all().forEach(Replica::reviewRoom);
     long heldBytes = holdings.all().stream().mapToLong(Replica::backlogBytes).sum();
-    bytesForBacklogs = DiskRoom.bytesForBacklogs(health.room(), heldBytes);
+    bytesForBacklogs = DiskRoom.bytesForBacklogs(health.room(), heldBytes + kept.bytes());
     health.offerForBacklogs(diskBudgetBytes());
   }
 
@@ -212,9 +215,10 @@ final class Surroundings implements AutoCloseable {
    * misses, to show whether that one alone is cut off.
    */
   void probeQuietDatabases(List<Database> listed) {
-    Stream<Database> missed =
-        listed.stream().filter(it -> probes.misses(it) || isMissedByAPeer(it));
-    probes.probeQuiet(Stream.concat(databasesOfLeaders(), missed).toList(), this::probe);
+    List<Database> missed =
+        listed.stream().filter(it -> probes.misses(it) || isMissedByAPeer(it)).toList();
+    missed.forEach(it -> kept.hold(it.getId()));
+    probes.probeQuiet(Stream.concat(databasesOfLeaders(), missed.stream()).toList(), this::probe);
     shareRefusals(listed.stream().filter(connections::has).toList());
     databasesOfLeaders()
         .filter(it -> it.getJdbc().hasColumns())
@@ -284,6 +288,7 @@ final class Surroundings implements AutoCloseable {
 
   /** For each list that the node hears of. */
   void prepareFor(List<Database> databases) {
+    kept.expect(databases);
     int threads = Math.max(databases.size(), fetchers.getMaximumPoolSize());
     fetchers.setMaximumPoolSize(threads);
     fetchers.setCorePoolSize(threads);

@@ -156,6 +156,8 @@ public record ClusterStatus(
    * @param progress how much of the backlog's peak has been delivered, from 0 to 1
    * @param budgetUsed of the fullest shard, from 0 to 1, since that one refuses first
    * @param catchUpCap backlog entries a second, or 0 for no cap
+   * @param keptMs all updates that it has confirmed within this time are kept
+   * @param keptBytes what those take on the node that keeps most
    * @param orderedBecause present if it gets all shards' updates in the order of their commits
    */
   public record Database(
@@ -177,6 +179,8 @@ public record ClusterStatus(
       long budgetBytes,
       double budgetUsed,
       long catchUpCap,
+      long keptMs,
+      long keptBytes,
       @Nullable String lastError,
       @Nullable String orderedBecause) {
 

@@ -21,7 +21,7 @@ record QueueSum(List<QueueReport> queues) {
   private static final List<QueueReport.State> WORST_FIRST =
       List.of(QueueReport.State.PAUSED, QueueReport.State.DOWN, QueueReport.State.CATCHING_UP);
 
-  ClusterStatus.Database status(String name, boolean everyShardAnswered) {
+  ClusterStatus.Database status(String name, boolean everyShardAnswered, KeptSum kept) {
     boolean complete = everyShardAnswered && queues.stream().noneMatch(QueueReport::getCounting);
     long pending = sum(QueueReport::getPending);
     long peak = Math.max(pending, sum(QueueReport::getPeakPending));
@@ -46,6 +46,8 @@ record QueueSum(List<QueueReport> queues) {
         sum(QueueReport::getBudgetBytes),
         queues.stream().mapToDouble(QueueSum::budgetUsed).max().orElse(0),
         sum(QueueReport::getCatchUpCap),
+        kept.windowMillis(),
+        kept.bytes(),
         anyText(QueueReport::getLastError),
         anyText(QueueReport::getOrderedBecause));
   }

@@ -1,5 +1,6 @@
 package io.fencepost.node.status;
 
+import io.fencepost.protocol.KeptReport;
 import io.fencepost.node.storage.records.RecordFiles;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.ReplicaReport;
@@ -15,6 +16,8 @@ public record RecordCapacity(long liveBytes, long capacityBytes) {
   public static RecordCapacity of(NodeReport node) {
     long liveBytes = 0;
     long usableBytes = node.getDiskFreeBytes() - node.getDiskReserveBytes();
+    // Kept updates give way as the disk fills.
+    usableBytes += node.getKeptList().stream().mapToLong(KeptReport::getBytes).sum();
     for (ReplicaReport replica : node.getReplicasList()) {
       liveBytes += replica.getRecordBytes();
       usableBytes += replica.getRecordFileBytes();

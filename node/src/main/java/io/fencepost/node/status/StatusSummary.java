@@ -38,7 +38,7 @@ final class StatusSummary {
     List<ClusterStatus.Shard> shards = shardReports.shards();
     List<ClusterStatus.Database> databases =
         charter.getDatabasesList().stream()
-            .map(it -> new QueueSum(summary.queuesOf(it.getName())).status(it.getName(), complete))
+            .map(it -> new QueueSum(summary.queuesOf(it.getName())).status(it.getName(), complete, KeptSum.of(it.getId(), answers)))
             .toList();
     ClusterStatus.Placement group = PlacementSummary.of(placement, answers);
     StatusAdvice findings = new StatusAdvice(nodes, shards, group, databases);

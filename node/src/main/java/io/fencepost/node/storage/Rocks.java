@@ -2,6 +2,9 @@ package io.fencepost.node.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.rocksdb.Snapshot;
+import java.util.Collections;
+import java.util.function.Supplier;
 import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.core.port.Storage.Visitor;
@@ -107,6 +110,21 @@ final class Rocks implements AutoCloseable {
     } catch (RocksDBException e) {
       throw failedRead(e);
     }
+  }
+
+  /** The supplier must be called once, unless this is closed first. */
+  Supplier<List<byte @Nullable []>> getLater(Table table, List<byte[]> keys) {
+    Snapshot now = db.getSnapshot();
+    return () -> {
+      try (ReadOptions options = new ReadOptions().setSnapshot(now).setFillCache(false)) {
+        return db.multiGetAsList(options, Collections.nCopies(keys.size(), family(table)), keys);
+      } catch (RocksDBException damaged) {
+        // These rows are deleted by now. Damage to any other is for its reader, or a scrub, to find.
+        return List.of();
+      } finally {
+        db.releaseSnapshot(now);
+      }
+    };
   }
 
   void put(Table table, byte[] key, byte[] value) {

@@ -270,6 +270,23 @@ public final class StateStore implements Storage, AutoCloseable {
   }
 
   @Override
+  public Supplier<List<byte @Nullable []>> getLater(Table table, List<byte[]> keys) {
+    Rocks source = rocks;
+    Supplier<List<byte @Nullable []>> values = source.getLater(table, keys);
+    return () -> {
+      // A load may take minutes, and leaves nothing of them.
+      if (!inUse.readLock().tryLock()) {
+        return List.of();
+      }
+      try {
+        return !closed && rocks == source ? values.get() : List.of();
+      } finally {
+        inUse.readLock().unlock();
+      }
+    };
+  }
+
+  @Override
   public byte @Nullable [] recordIfInMemory(byte[] key) {
     return records.getIfInMemory(key);
   }

@@ -508,7 +508,7 @@ components:
         waiting_for: { type: string }
     Database:
       type: object
-      required: [name, state, complete, pending, pending_bytes, oldest_ms, parked, parked_chains, holding_updates, restore_alarms, has_losses, drain_rate, arrival_rate, seconds_to_go, progress, budget_bytes, budget_used, catch_up_cap, last_error, ordered_because]
+      required: [name, state, complete, pending, pending_bytes, oldest_ms, parked, parked_chains, holding_updates, restore_alarms, has_losses, drain_rate, arrival_rate, seconds_to_go, progress, budget_bytes, budget_used, catch_up_cap, kept_ms, kept_bytes, last_error, ordered_because]
       properties:
         name: { type: string }
         state: { enum: [up, catching_up, down, paused, unknown] }
@@ -528,6 +528,8 @@ components:
         budget_bytes: { $ref: "#/components/schemas/Count" }
         budget_used: { type: number }
         catch_up_cap: { $ref: "#/components/schemas/Count" }
+        kept_ms: { type: integer, minimum: 0, description: "All updates that it has confirmed within this time are kept." }
+        kept_bytes: { type: integer, minimum: 0, description: "What those take on the node that keeps most." }
         last_error: { type: [string, "null"] }
         ordered_because: { type: [string, "null"], description: "Why it gets all updates in the order of their commits, if it does." }
     ParkedChain:

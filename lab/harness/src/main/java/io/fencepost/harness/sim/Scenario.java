@@ -61,6 +61,8 @@ record Scenario(
         /* maxCatchUpRate= */ minCatchUpRate * world.oneOf(1, 6),
         /* backlogBudgetBytes= */ world.oneOf(0, 0, 0, 2_000),
         Settings.DEFAULTS.receiptBudgetBytes(),
+        Settings.DEFAULTS.retainMillis(),
+        Settings.DEFAULTS.retainBudgetBytes(),
         Settings.DEFAULTS.snapshotBytes(),
         Settings.DEFAULTS.storeMemoryBytes(),
         Settings.DEFAULTS.suspendAfterMillis(),

@@ -1,0 +1,54 @@
+package io.fencepost.core.port;
+
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeptBlock;
+import io.fencepost.protocol.KeptEntries;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The updates that databases have confirmed lately. They are no part of a shard's state: any
+ * replica may lack any of them, and any node's copy will do. By default nothing is kept.
+ */
+public interface KeptUpdates {
+  KeptUpdates NONE = new KeptUpdates() {};
+
+  /** Where one node has a block. */
+  record Place(String node, long file, long offset) {}
+
+  record Listed(KeptBlock block, List<Place> places) {}
+
+  /**
+   * @param blocks each once, in any order
+   * @param silent the nodes that did not answer, and may have more
+   */
+  record Listing(List<Listed> blocks, List<String> silent) {}
+
+  /** Replay asks before each {@link #keep}, and otherwise leaves a gap. It never waits. */
+  default boolean hasRoom() {
+    return false;
+  }
+
+  /**
+   * For replay, on every replica.
+   *
+   * @param bytes about what the entries take
+   * @param entries is called once, on any thread. It gives none if they can no longer be read
+   */
+  default void keep(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {}
+
+  /**
+   * For a leader: what all the nodes keep of a range, including all that this replica has replayed.
+   *
+   * @param sinceMillis by the wall clock. Blocks that were confirmed earlier may be left out
+   */
+  default void list(int database, HashRange range, long sinceMillis, Consumer<Listing> listed) {
+    listed.accept(new Listing(List.of(), List.of()));
+  }
+
+  /** The entries of each block, which are none if no node can give them. */
+  default void read(List<Listed> blocks, Consumer<List<KeptEntries>> read) {
+    read.accept(blocks.stream().map(block -> KeptEntries.getDefaultInstance()).toList());
+  }
+}

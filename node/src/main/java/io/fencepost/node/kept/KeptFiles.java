@@ -1,0 +1,227 @@
+package io.fencepost.node.kept;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.fencepost.core.base.Settings;
+import io.fencepost.node.base.Fatal;
+import io.fencepost.node.health.Room;
+import io.fencepost.protocol.Database;
+import io.fencepost.protocol.KeptBlock;
+import io.fencepost.protocol.KeptEntries;
+import io.fencepost.protocol.KeptReport;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the updates that all of this node's replicas trim. Any thread may call it, and no call but
+ * {@link #close} waits for the disk.
+ */
+public final class KeptFiles implements AutoCloseable {
+  static final boolean SYNC = !"no".equals(System.getenv("KEPT_SYNC"));
+  static final boolean REUSE = !"no".equals(System.getenv("KEPT_REUSE"));
+  static final int STEP = Integer.parseInt(System.getenv().getOrDefault("KEPT_STEP", "256")) << 10;
+
+  /** What replay hands over in this time costs one waking of the thread. */
+  private static final long GATHER_MILLIS = 10;
+
+  private static final long REVIEW_MILLIS = 500;
+  private static final long UNWRITTEN_MILLIS = 1_000;
+  private static final long UNWRITTEN_FOR_SNAPSHOT_MILLIS = 250;
+  private static final long PATIENCE_MILLIS = 5_000;
+  private static final long HOLD_MILLIS = 3_000;
+  private static final long MOST_WAITING_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+  private static final double SHARE_OF_ROOM = 0.3;
+
+  /** Status warns of a disk with less than that, and kept updates are never to be the cause. */
+  private static final int RESERVES_LEFT_FREE = 4;
+
+  private record Waiting(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {}
+
+  private record Awaited(long millis, CompletableFuture<Void> written) {}
+
+  private final Settings settings;
+  private final Supplier<Room> room;
+  private final KeptWriter writer;
+  private final KeptReader reader;
+  private final ScheduledExecutorService thread;
+  private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
+  private final AtomicLong waitingBytes = new AtomicLong();
+  private final AtomicBoolean isWoken = new AtomicBoolean();
+  private final ArrayDeque<Awaited> awaited = new ArrayDeque<>();
+  private final Map<Integer, Long> heldUntilMillis = new ConcurrentHashMap<>();
+  private volatile List<Integer> listed = List.of();
+  private volatile List<KeptReport> reports = List.of();
+
+  public KeptFiles(Path root, Settings settings, Supplier<Room> room) {
+    this.settings = settings;
+    this.room = room;
+    writer =
+        new KeptWriter(root, settings.retainMillis(), KeptFiles::now, System::currentTimeMillis);
+    reader = new KeptReader(root);
+    thread =
+        new ScheduledThreadPoolExecutor(
+            1,
+            new ThreadFactoryBuilder().setNameFormat("kept-writer").setDaemon(true).build(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    run(writer::load, 0);
+    var unused =
+        thread.scheduleWithFixedDelay(guarded(this::review), 0, REVIEW_MILLIS, MILLISECONDS);
+  }
+
+  public boolean hasRoom() {
+    return settings.retainMillis() > 0 && waitingBytes.get() < MOST_WAITING_BYTES;
+  }
+
+  /** As in {@link io.fencepost.core.port.KeptUpdates}. */
+  public void keep(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {
+    waitingBytes.addAndGet(bytes);
+    waiting.add(new Waiting(block, bytes, entries));
+    wake();
+  }
+
+  /**
+   * For a snapshot, after which replay would not bring them again. Completes once all that was
+   * handed over before is durable, or has taken too long.
+   */
+  public CompletableFuture<Void> whenWritten() {
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    run(
+        () -> {
+          takeWaiting();
+          awaited.add(new Awaited(now(), written));
+          write();
+        },
+        0);
+    return written.completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS);
+  }
+
+  /** Completes once it can read all that was handed over before. */
+  public CompletableFuture<KeptReader> reader() {
+    CompletableFuture<KeptReader> ready = new CompletableFuture<>();
+    run(
+        () -> {
+          takeWaiting();
+          writer.write(/* waitedMillis= */ 0);
+          ready.complete(reader);
+        },
+        0);
+    return ready.completeOnTimeout(reader, PATIENCE_MILLIS, MILLISECONDS);
+  }
+
+  /** That database may have to be rewound, so its updates do not age for the next seconds. */
+  public void hold(int database) {
+    heldUntilMillis.put(database, now() + HOLD_MILLIS);
+  }
+
+  /** These get a report even while nothing of theirs is kept. */
+  public void expect(List<Database> databases) {
+    listed = databases.stream().map(Database::getId).toList();
+  }
+
+  public List<KeptReport> report() {
+    return reports;
+  }
+
+  public long bytes() {
+    return reports.stream().mapToLong(KeptReport::getBytes).sum();
+  }
+
+  /** Call it before the stores close, since it may still have to read their backlogs. */
+  @Override
+  public void close() {
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    run(
+        () -> {
+          takeWaiting();
+          writer.close();
+          thread.shutdownNow();
+          closed.complete(null);
+        },
+        0);
+    closed.completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS).join();
+    reader.close();
+  }
+
+  private void wake() {
+    if (!isWoken.get() && isWoken.compareAndSet(false, true)) {
+      run(
+          () -> {
+            isWoken.set(false);
+            takeWaiting();
+            write();
+          },
+          GATHER_MILLIS);
+    }
+  }
+
+  /** Only what is there now, or a flood would never let it get to writing. */
+  private void takeWaiting() {
+    Waiting next;
+    for (long left = waitingBytes.get(); left > 0 && (next = waiting.poll()) != null; ) {
+      writer.add(next.block(), next.entries().get());
+      waitingBytes.addAndGet(-next.bytes());
+      left -= next.bytes();
+    }
+  }
+
+  private void write() {
+    writer.write(awaited.isEmpty() ? UNWRITTEN_MILLIS : UNWRITTEN_FOR_SNAPSHOT_MILLIS);
+    while (!awaited.isEmpty() && writer.hasWrittenThrough(awaited.getFirst().millis())) {
+      awaited.removeFirst().written().complete(null);
+    }
+    if (!awaited.isEmpty()) {
+      wake();
+    }
+  }
+
+  private void review() {
+    write();
+    reader.forgetOldListings();
+    writer.review(database -> heldUntilMillis.getOrDefault(database, now()) <= now(), budget());
+    reports = settings.retainMillis() > 0 ? writer.report(listed) : List.of();
+  }
+
+  /** It shrinks as the disk fills, so records and backlogs always come first. */
+  private long budget() {
+    Room now = room.get();
+    long most = now.freeBytes() + writer.bytes() - RESERVES_LEFT_FREE * now.reserveBytes();
+    long wanted =
+        settings.retainBudgetBytes() > 0
+            ? settings.retainBudgetBytes()
+            : (long) (most * SHARE_OF_ROOM);
+    return Math.max(0, Math.min(wanted, most));
+  }
+
+  private void run(Runnable task, long delayMillis) {
+    var unused = thread.schedule(guarded(task), delayMillis, MILLISECONDS);
+  }
+
+  private static Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error thrown) {
+        throw Fatal.stop("Confirmed updates cannot be kept", thrown);
+      }
+    };
+  }
+
+  private static long now() {
+    return System.nanoTime() / 1_000_000;
+  }
+}

@@ -1,0 +1,136 @@
+package io.fencepost.node.kept;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.fencepost.protocol.BlockContents;
+import io.fencepost.protocol.BlockCopy;
+import io.fencepost.protocol.BlockPage;
+import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.ListBlocksRequest;
+import io.fencepost.protocol.ReadBlocksRequest;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Finds and reads blocks in this node's files, on threads of its own. A file that has gone or is
+ * damaged only seems to hold less. Any thread may call it.
+ */
+public final class KeptReader {
+  private static final int THREADS = 2;
+  private static final int FILES_IN_PAGE = 8;
+  private static final int BLOCKS_IN_PAGE = 2_000;
+  private static final int REMEMBERED_BLOCKS = 300_000;
+
+  private final Path root;
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(
+          THREADS,
+          new ThreadFactoryBuilder().setNameFormat("kept-reader-%d").setDaemon(true).build());
+
+  /** Of files that have ended. In a rewind every shard asks for the same ones. */
+  private final Cache<Path, List<BlockCopy>> blocksByFile =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .expireAfterWrite(Duration.ofMinutes(1))
+          .maximumWeight(REMEMBERED_BLOCKS)
+          .weigher((Path file, List<BlockCopy> blocks) -> blocks.size())
+          .build();
+
+  KeptReader(Path root) {
+    this.root = root;
+  }
+
+  public CompletableFuture<BlockPage> list(ListBlocksRequest request) {
+    return CompletableFuture.supplyAsync(() -> page(request), threads);
+  }
+
+  public CompletableFuture<BlockContents> read(ReadBlocksRequest request) {
+    return CompletableFuture.supplyAsync(() -> contents(request), threads);
+  }
+
+  /** A cache frees its memory only when it is used. */
+  void forgetOldListings() {
+    blocksByFile.cleanUp();
+  }
+
+  void close() {
+    threads.shutdown();
+  }
+
+  private BlockPage page(ListBlocksRequest request) {
+    Path folder = KeptWriter.folderOf(root, request.getDatabase());
+    List<Long> numbers;
+    try {
+      numbers = DatabaseFiles.numbersIn(folder);
+    } catch (IOException failed) {
+      throw new UncheckedIOException(failed);
+    }
+    BlockPage.Builder page = BlockPage.newBuilder();
+    for (int i = 0, files = 0; i < numbers.size(); i++) {
+      boolean hasEnded = i + 1 < numbers.size();
+      if (hasEnded && numbers.get(i + 1) <= request.getFromFile()) {
+        continue;
+      }
+      if (files++ == FILES_IN_PAGE || page.getCopiesCount() >= BLOCKS_IN_PAGE) {
+        return page.setNextFile(numbers.get(i)).build();
+      }
+      blocksIn(folder, request.getDatabase(), numbers.get(i), hasEnded).stream()
+          .filter(copy -> overlap(copy.getBlock().getRange(), request.getRange()))
+          .forEach(page::addCopies);
+    }
+    return page.build();
+  }
+
+  private List<BlockCopy> blocksIn(Path folder, int database, long number, boolean hasEnded) {
+    Path file = DatabaseFiles.pathOf(folder, number);
+    try {
+      return hasEnded
+          ? blocksByFile.get(file, () -> Blocks.in(Files.readAllBytes(file), database, number))
+          : Blocks.in(Files.readAllBytes(file), database, number);
+    } catch (IOException | ExecutionException goneOrUnreadable) {
+      return List.of();
+    }
+  }
+
+  private static boolean overlap(HashRange one, HashRange other) {
+    return one.getFrom() < other.getUntil() && other.getFrom() < one.getUntil();
+  }
+
+  private BlockContents contents(ReadBlocksRequest request) {
+    BlockContents.Builder contents = BlockContents.newBuilder();
+    long room = Limits.MAX_MESSAGE_BYTES;
+    for (BlockCopy copy : request.getCopiesList()) {
+      room -= Integer.toUnsignedLong(copy.getBlock().getBytes());
+      contents.addContents(room < 0 ? ByteString.EMPTY : contentOf(copy));
+    }
+    return contents.build();
+  }
+
+  private ByteString contentOf(BlockCopy copy) {
+    Path folder = KeptWriter.folderOf(root, copy.getBlock().getDatabase());
+    byte[] content = new byte[copy.getBlock().getBytes()];
+    try (RandomAccessFile file =
+        new RandomAccessFile(DatabaseFiles.pathOf(folder, copy.getFile()).toFile(), "r")) {
+      file.seek(copy.getOffset());
+      file.readFully(content);
+    } catch (IOException goneOrUnreadable) {
+      return ByteString.EMPTY;
+    }
+    return Blocks.checksumOf(content, 0, content.length) == copy.getBlock().getChecksum()
+        ? UnsafeByteOperations.unsafeWrap(content)
+        : ByteString.EMPTY;
+  }
+}

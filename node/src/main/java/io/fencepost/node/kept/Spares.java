@@ -1,0 +1,47 @@
+package io.fencepost.node.kept;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+
+/**
+ * Lets new files be written over expired ones, because freeing blocks and finding new ones both
+ * stall the disk of the intent log. The writer's thread owns it.
+ */
+final class Spares {
+  static final String SUFFIX = ".spare";
+  private static final long KEPT_MILLIS = 5_000;
+
+  private record Spare(Path file, long sinceMillis) {}
+
+  private final ArrayDeque<Spare> spares = new ArrayDeque<>();
+
+  /** The file may hold anything. */
+  FileChannel open(Path file) throws IOException {
+    Spare spare = spares.poll();
+    return spare == null
+        ? FileChannel.open(file, CREATE_NEW, WRITE)
+        : FileChannel.open(Files.move(spare.file(), file), WRITE);
+  }
+
+  void add(Path file, long nowMillis) throws IOException {
+    Path renamed = Files.move(file, file.resolveSibling(file.getFileName() + SUFFIX));
+    spares.add(new Spare(renamed, nowMillis));
+  }
+
+  /** Deletes those that there has been no use for. */
+  void trim(long nowMillis) throws IOException {
+    while (!spares.isEmpty() && nowMillis - spares.getFirst().sinceMillis() >= KEPT_MILLIS) {
+      Files.deleteIfExists(spares.removeFirst().file());
+    }
+  }
+
+  void deleteAll() throws IOException {
+    trim(Long.MAX_VALUE / 2);
+  }
+}
