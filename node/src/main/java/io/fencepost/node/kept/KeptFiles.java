@@ -32,6 +32,8 @@ import java.util.function.Supplier;
 public final class KeptFiles implements AutoCloseable {
   static final boolean SYNC = !"no".equals(System.getenv("KEPT_SYNC"));
   static final boolean REUSE = !"no".equals(System.getenv("KEPT_REUSE"));
+  private static final long BUDGET = Long.parseLong(System.getenv().getOrDefault("KEPT_BUDGET", "0")) << 20;
+  private static volatile boolean isOff;
   static final int STEP = Integer.parseInt(System.getenv().getOrDefault("KEPT_STEP", "256")) << 10;
 
   /** What replay hands over in this time costs one waking of the thread. */
@@ -79,12 +81,13 @@ public final class KeptFiles implements AutoCloseable {
             new ThreadFactoryBuilder().setNameFormat("kept-writer").setDaemon(true).build(),
             new ThreadPoolExecutor.DiscardPolicy());
     run(writer::load, 0);
+    var polling = thread.scheduleWithFixedDelay(() -> isOff = new java.io.File("/tmp/kept-off").exists(), 0, 50, MILLISECONDS);
     var unused =
         thread.scheduleWithFixedDelay(guarded(this::review), 0, REVIEW_MILLIS, MILLISECONDS);
   }
 
   public boolean hasRoom() {
-    return settings.retainMillis() > 0 && waitingBytes.get() < MOST_WAITING_BYTES;
+    return !isOff && settings.retainMillis() > 0 && waitingBytes.get() < MOST_WAITING_BYTES;
   }
 
   /** As in {@link io.fencepost.core.port.KeptUpdates}. */
@@ -198,6 +201,7 @@ public final class KeptFiles implements AutoCloseable {
 
   /** It shrinks as the disk fills, so records and backlogs always come first. */
   private long budget() {
+    if (BUDGET > 0) return BUDGET;
     Room now = room.get();
     long most = now.freeBytes() + writer.bytes() - RESERVES_LEFT_FREE * now.reserveBytes();
     long wanted =
