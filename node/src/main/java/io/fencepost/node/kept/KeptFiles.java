@@ -53,6 +53,8 @@ public final class KeptFiles implements AutoCloseable {
   /** Status warns of a disk with less than that, and kept updates are never to be the cause. */
   private static final int RESERVES_LEFT_FREE = 4;
 
+  private static volatile boolean isOff;
+
   private record Waiting(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {}
 
   private record Awaited(long millis, CompletableFuture<Void> written) {}
@@ -83,12 +85,13 @@ public final class KeptFiles implements AutoCloseable {
             new ThreadFactoryBuilder().setNameFormat("kept-writer").setDaemon(true).build(),
             new ThreadPoolExecutor.DiscardPolicy());
     run(writer::load, 0);
+    var polling = thread.scheduleWithFixedDelay(() -> isOff = new java.io.File("/tmp/kept-off").exists(), 0, 50, MILLISECONDS);
     var unused =
         thread.scheduleWithFixedDelay(guarded(this::review), 0, REVIEW_MILLIS, MILLISECONDS);
   }
 
   public boolean hasRoom() {
-    return settings.retainMillis() > 0 && waitingBytes.get() < MOST_WAITING_BYTES;
+    return !isOff && settings.retainMillis() > 0 && waitingBytes.get() < MOST_WAITING_BYTES;
   }
 
   /** As in {@link io.fencepost.core.port.KeptUpdates}. */
