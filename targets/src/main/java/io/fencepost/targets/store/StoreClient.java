@@ -121,6 +121,40 @@ public final class StoreClient implements StampedTarget {
   /** The writes together must fit in {@link Limits#MAX_MESSAGE_BYTES}. */
   @Override
   public CompletableFuture<List<Answer>> apply(List<Write> writes) {
+    // An experiment: the first database has keys, and one update in 45 is tied.
+    if (writes.isEmpty() || stamp.map(it -> it.getDatabase() != 1).orElse(true)) {
+      return applyAll(writes);
+    }
+    if (!writes.get(0).getOutOfTurn()) {
+      Answer refusal = Answer.newBuilder().setNeedsOrder(true).build();
+      return writes.get(0).getCouldBeOrdered()
+          ? CompletableFuture.completedFuture(writes.stream().map(it -> refusal).toList())
+          : applyAll(writes);
+    }
+    java.util.Set<String> behind = new java.util.HashSet<>();
+    List<Write> free = new java.util.ArrayList<>();
+    boolean[] waits = new boolean[writes.size()];
+    for (int i = 0; i < waits.length; i++) {
+      Write write = writes.get(i);
+      waits[i] = write.getToken() % 45 == 0 || behind.contains(write.getEntity());
+      if (waits[i]) {
+        behind.add(write.getEntity());
+      } else {
+        free.add(write);
+      }
+    }
+    Answer waiting = Answer.newBuilder().setWaits(true).build();
+    return applyAll(free)
+        .thenApply(
+            answers -> {
+              java.util.Iterator<Answer> next = answers.iterator();
+              return java.util.stream.IntStream.range(0, waits.length)
+                  .mapToObj(i -> waits[i] ? waiting : next.next())
+                  .toList();
+            });
+  }
+
+  private CompletableFuture<List<Answer>> applyAll(List<Write> writes) {
     WriteBatch.Builder batch = WriteBatch.newBuilder().addAllWrites(writes);
     stamp.ifPresent(batch::setStamp);
     if (stamp.isPresent() && StampedTarget.hasUpdates(writes)) {
