@@ -538,6 +538,7 @@ public final class Courier {
       return;
     }
     if (batch.kind == Batch.Kind.OUT_OF_TURN) {
+      Trace.note("fast", answers.size(), answers.stream().filter(Merger::hasVerdict).count(), (ports.nanoClock().getAsLong() - sentNanos) / 1000000, 0);
       endOutOfTurn(batch, holders.heed(batch, answers));
       return;
     }

@@ -198,6 +198,7 @@ final class Merger {
     }
     Borrowing lacking = hasRole ? merge(current, nowNanos) : loans.first();
     if (current.isComplete) {
+      Trace.note("gather", 0, 0, (nowNanos - current.beganNanos) / 1000000, 0);
       pace.gathered(nowNanos - current.beganNanos);
       return;
     }
@@ -342,6 +343,7 @@ final class Merger {
   private void answered(MergedBatch batch, List<Answer> answers, long sentNanos, long nextNanos) {
     long nowNanos = ports.nanoClock().getAsLong();
     boolean allPassed = answers.stream().allMatch(Merger::hasPassed);
+    Trace.note("order", answers.size(), answers.stream().filter(Merger::hasPassed).count(), (nowNanos - sentNanos) / 1000000, allPassed ? 0 : 1);
     boolean untied = answers.get(0).getUntied();
     if (allPassed && !untied && isInOrder) {
       isHeldUp = false;
@@ -378,6 +380,7 @@ final class Merger {
   }
 
   private void failed(MergedBatch batch, String why) {
+    Trace.note("fail", 0, 0, 0, 0);
     loans.giveAllBack(batch, List.of(), makeWay().setFailure(why));
   }
 
