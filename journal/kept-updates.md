@@ -58,3 +58,27 @@ In the full peak on six machines of 8 cores, the writer took 0.20 of a node's 3.
 
 That run's disks had 5 to 8 GB free, and its window was 1.1 s. The budget went by the free room and the kept files, but an expired file waits some seconds to be reused, and counted as neither. On a tight disk each drop thus shrank the budget by as much again, until nothing was left.
 A test showed that, and the budget now counts such files. The peak was not run again on those disks.
+
+## In whole runs, keeping costs the tail
+
+Switching it within a run hid this, because the disk's throttle follows the bytes of the whole run. These are whole runs of `peak-short.json --heap 4g` at `2305aa4d`, in turn, on one virtual machine of 32 cores.
+All were clean, with no failure. A dagger marks a run that lost over half a core to its host.
+
+| variant | p99, ms | the nodes' µs | GB written in the run |
+| --- | --- | --- | --- |
+| `retain_millis` 0 | 144†, 52, 16 | 318, 306, 292 | 20.2, 21.5, 22.0 |
+| as shipped | 1,031†, 276, 3,260 | 309, 296, 275 | 23.7, 24.2, 25.3 |
+| as shipped, with the stand-ins' files in memory | 151†, 234, 32 | 311, 301, 312 | 21.6, 21.4, 23.0 |
+
+**That misses the aim of a tenth of p99 by far.** In each shipped run the first ten seconds had no window over 31 ms, and the waits rose only later. That fits [a disk that allows a burst and then throttles](spare-time.md), but the syncs were not recorded here.
+Three nodes share this disk. Keeping adds about 3 GB to a run that already writes 21, for 4.3 GB of updates on the three nodes together, so the bytes that matter most are the others: the log, which is written twice, and the records.
+Keeping stays on, since without it a fail-over loses data. Writing less is the next step.
+
+The same commit also ran in turn with `c01c00c0`, which has 24 shards, keeps nothing, and has a process for each stand-in. Each set of three had a fresh machine.
+
+| machine | commit | p50, ms | p99, ms | the busiest database's lag p99, ms | the nodes' µs | stolen cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| first | `c01c00c0` | 292, 56, 22 | 19,760 failed; 4,977; 107 | 2,046; 1,155; 396 | 325, 300, 307 | 5.3, 5.6, 5.0 |
+| first | `2305aa4d` | 40, 12, 2.6 | 547, 45, 6.8 | 504, 280, 36 | 321, 306, 294 | 5.8, 5.0, 0.01 |
+| second | `c01c00c0` | 5.1, 6.3, 4.0 | 34, 21, 10.7 | 179, 150, 133 | 346, 327, 333 | 0.7, 1.9, 0.2 |
+| second | `2305aa4d` | 4.5, 4.2, 4.4 | 202, 292, 168 | 727, 895, 610 | 294, 283, 294 | 0.4, 0.1, 0.8 |
