@@ -152,6 +152,31 @@ that it is arithmetic or somebody else's.
 | [Measuring delivery into a department's schema](department-ruler.md) | Valid histories and a verdict for real tables |
 | [Measuring a collapse](stress-ruler.md) | Limits as shares of the measured capacity |
 | [The check with two engines](promise-check-with-two-engines.md) | What each promise's check gave before the switch |
+| [Writing an update once](one-copy.md) | What reaches the disk, and why kept updates point into the log |
+| [Records go to the disk behind their writers](write-back.md) | A slow sync no longer stops a leader |
+| [What the slow tenths of a second meet](stalls.md) | The collector's pauses on one machine, and the disk's throttle on another |
+| [The figures of format 9](figures-of-format-9.md) | The peak in turn with two earlier versions, the faults, real tables and PostgreSQL, from one commit |
+| [One exchange for an update](one-exchange.md) | A client seldom knows the latest version, so an update keeps two exchanges |
+| [Clients among the loops](clients-among-the-loops.md) | The loops that lead get fewer connections |
+| [What each interface costs](interfaces.md) | Java, HTTP, Python and TypeScript, on small and large records |
+| [What a restart waits for](restart.md) | Dials, classes and replay, and the queue after an outage |
+| [A node that returns to an overloaded leader](return-under-load.md) | Catching up is paced by bytes, and what the faults at the peak gave |
+| [Clients times shards](many-nodes.md) | What grows with clients and shards |
+| [Twelve nodes on separate machines](twelve-machines.md) | They answer 186,000 of 200,000 a second, and their loops are full |
+| [Declare, and do not guess](declared-ties.md) | The catalogue and four declarations replace the search through SQL |
+| [Child rows](child-rows.md) | Each column of a child table is one more column of the entity's row |
+| [A small update beside a large part](only.md) | A caller names the parts that it wants |
+| [Callers, actors and the access log](callers.md) | Each update carries who made it, and when |
+| [The history database](history-database.md) | One database gets every update |
+| [Listing, deleting, and a port for probes](listing.md) | Three small additions to the API |
+| [Erasing an entity](erasure.md) | Every file of one moment is replaced, and none is looked into |
+| [A manual that can be read](manual.md) | Pages by task, with the fine print beside the modules |
+| [What the fixes cost](costs-of-the-fixes.md) | What each fix up to format 8 cost its users |
+| [The last check of the promises](promise-check-of-format-9.md) | What each promise's check gave after the switch |
+| [A ward at the peak](ward-at-the-peak.md) | Where a real table's time goes, and why it misses the lag and the catch-up |
+| [Tied updates beside the lanes](tied-beside-lanes.md) | The fence shows what is tied before any row is locked. On separate machines the ward still misses its lag |
+| [Import and verify](import-and-verify.md) | Their rates on narrow and wide tables |
+| [All cases on one commit](all-cases.md) | What they said, and which no longer reach their state |
 | [The bugs, one by one](bugs/README.md) | A file for each bug that the reviews and the independent checks found |
 
 The experiments behind the first decisions are kept in the history, with their raw output:

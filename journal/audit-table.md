@@ -34,7 +34,7 @@ Without the defect, seeds 11 to 16 are clean at 120 s each, the last with `--gro
 mid-transaction, and 429,000 updates checked.
 
 **A short run can miss with every trap.** Seed 2 cuts a node off until it is suspended, and cuts another's power just as the first regains its vote. If that change is not through, the shards
-[wait for the second node](../docs/replicas.md#a-silent-node-is-suspended), which is killed twice more while it starts. Nothing is then delivered from the 8th second to the end, and both traps lie in that time.
+[wait for the second node](../docs/operating.md#lost-nodes), which is killed twice more while it starts. Nothing is then delivered from the 8th second to the end, and both traps lie in that time.
 We had suspected the idle marks and the commits of batches, but the nodes' logs showed the change of voters that hung. The plan is unchanged. If no trap has caught a delivery, torture strikes those faults
 again after the others, each at an update of its own, and a delivery that does not come then is a violation.
 

@@ -187,7 +187,7 @@ idempotency key, which none of 36,408 orders of those fields on the wire gives, 
 
 - **What:** the limit on failures was simply off in a workload with faults. With one database paused for a second and all 5,022 updates refused, the verdict was clean.
 - **Found by:** an independent review.
-- **Fix:** each failure is now judged by itself, against [the time that each fault accounts for](../docs/benchmark.md#the-verdict). Excusing whatever overlapped a fault
+- **Fix:** each failure is now judged by itself, against [the time that each fault accounts for](../workloads/README.md#the-verdict). Excusing whatever overlapped a fault
   would have been simpler, but a node that is down for the whole run would then excuse everything, and serving through that is the point of the system.
 - **Kept found by:** `FiguresTest`. So is a second fault of the report: `unavailable_ms` ran from any write to the next saved one, even if the first had failed or vanished
   at once and nobody then wrote for seconds. It now counts only writes that the windows show, and each window gives its longest wait, which its p99 can hide.
@@ -381,7 +381,7 @@ The tightenings in this last table were then read by someone else again.
 ## Torture killed the second of a shard's two voters
 
 - **What:** a fault of the test. It took the removal of a dead node for the end of its replacement, and let another node die for good.
-  But a gone node is removed as soon as every group has dropped it, [as documented](../docs/growing.md), and two shards still had only
+  But a gone node is removed as soon as every group has dropped it, [as documented](../docs/operating.md), and two shards still had only
   two voters. They rightly stopped.
 - **Found by:** `torture --growth --seed 37 --seconds 90 --rate 300`.
 - **Fix:** a node dies for good only while every group in which it votes has three voters. All other faults still strike shards that have two, and
@@ -453,7 +453,7 @@ The tightenings in this last table were then read by someone else again.
 - **Found by:** an independent review of `cffc0f2`. Torture hung no disk, excused any halt on a full one, and judged only what happened after healing.
 - **Fix:** [a sick node stands aside](sick-disks.md), and budgets follow the present room of a majority.
 - **A sibling:** a node that started on an empty folder ended if it could not write its stamp. It now waits for the disk like any other.
-- **Kept found by:** the tests and mutants [under the promise](../docs/guarantees.md#one-sick-disk-stops-only-its-own-node).
+- **Kept found by:** the tests and mutants [under the promise](../docs/guarantees.md#nodes).
 - **Tests that changed:** `FullDiskTest` demanded that one follower's full disk refuse writes, and now demands that it refuse none. It also lifts the budget of receipts, which
   would refuse its patches before any disk is full. Torture no longer excuses a halt on a full disk or after a failed sync.
 

@@ -55,6 +55,36 @@ We had guessed that the loops' small turns were the largest cost, at about 65 µ
 But its usual pause was then 17 to 22 ms, and its longest 76. Pauses grow with a queue, and a full collection may outlast the 0.4 s after which followers elect another leader.
 It can be the default only once the faults and the ten minutes have been run with it. Packing the log's index into arrays, and smaller memtables, would first shorten both kinds of pause.
 
+[G1 was chosen instead](collector.md#g1-after-all).
+
+## Most of the cost is fixed
+
+Later runs changed the rate within one run, on G1. They are in `5a17ebad` and `d8b156b3`. Kept updates are included, which the profile above lacks. Turns in which the host took over 3.5 cores are left out.
+
+| updates a second | three loops a node: cores; µs an update | two loops a node | the bare prototype |
+| --- | --- | --- | --- |
+| 2,000 | 3.7 to 4.1; 1,840 to 2,050 | 3.6; 1,790 | 1.1; 565 |
+| 40,000 | 10.8 to 12; 269 to 303 | 10.0; 249 | 5.4; 136 |
+| 60,000 or 62,000 | 12.1 to 12.7; 195 to 211 | 10.9; 181, but overloaded | |
+
+**One more update costs about 100 µs or less, and at least half of the peak's time is spent whatever the rate.** That half is sleeps and wake-ups, entries and syncs, and 1,700 calls a second to the databases (calculated).
+It shrinks only as the loops fill up. So a faster collector or leaner code shows as a shorter wait and a higher limit, and hardly as less time at the peak.
+
+| change | at 40,000 a second, µs | at 2,000 | kept |
+| --- | --- | --- | --- |
+| none of these | 273 to 303 | 2,010 | |
+| Entries at least 1 ms apart | 290 | | no |
+| All shards' entries on one beat of 1 ms | 293 | | no |
+| The same, and turns of at least 130 µs | 292 | | no |
+| Followers gather for 40 ms and not 10 | their replay 13 to 11 | their replay 57 to 43, and 1,940 in all | yes |
+| [Fewer clients for the loops that lead](clients-among-the-loops.md) | none | none | yes, for the limit |
+| Two loops a node | 249 | 1,790 | no: 60,000 a second then queue |
+
+The host took 1 to 2.6 cores in the turns at the peak, and more in the others. We had expected 30 µs of the beat, and saw none. [One exchange for an update](one-exchange.md) cannot pay on these workloads.
+
+In a profile at the peak, the kernel takes about 50 µs for the clients' sockets, 30 to sleep and wake, and 15 for the peers' sockets. The calls to the stand-ins take 28, and the records' writers 20 to 35.
+No other piece is over 8. A stream to the stand-ins, in place of a call for each batch, would save about 6 (calculated), and no real database would gain.
+
 ## What was not built
 
 - **Records in memory, with a checkpoint.** A trial without any checkpoint had saved the writers' 27 µs. But a checkpoint must write each record that changed, and the keys are spread too widely for that to be less.
@@ -67,4 +97,17 @@ It can be the default only once the faults and the ten minutes have been run wit
 
 At 2,000 updates a second the nodes took 3.4 cores on that machine, against a target of 1. The waits were 1.6 ms at the median and 2.8 at p99.
 The loops took 1.7 cores, the log's writers 0.6, and the calls to the databases 0.5. Each update has an entry, three syncs and many wake-ups to itself, and each of these begins with cold caches.
+**The bare prototype takes 1.1 cores there, so the target is below what the messages and syncs alone cost.** Nothing spins. In a later profile, the loops' sleeps were 12% of the time, their peers' and clients' sockets 13,
+the log's writers 14, and the calls to the databases with their couriers and timers 21. Half of those calls are marks.
 Resting and a longer gap changed nothing. Only making updates wait for each other would, which trades the callers' time for cores that are idle anyway.
+
+### It has not grown
+
+We had thought that it had, since `c5c8a0c9` took 2.8 cores. But that figure is from another kind of processor. These are one run each of `peak-short.json --scale 0.05` on one quiet virtual machine of 32 cores, both on our engine.
+
+| cores | in all | loops | the log's writers | calls to databases, with their timer | kept updates |
+| --- | --- | --- | --- | --- | --- |
+| `c5c8a0c9` | 4.8 | 2.58 | 0.72 | 0.81 | |
+| `da135650` | 3.9 | 1.83 | 0.81 | 0.53 | 0.06 |
+
+The loops and the log's writers are woken 21 times for each update, and take two thirds of the time. **That is the next bottleneck,** and no cheap gain was found beside it. At the peak, that commit took 287 to 308 µs.

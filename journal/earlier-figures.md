@@ -29,7 +29,7 @@ The *floor* is [a bare prototype](slack.md) of the same messages and syncs, and 
 
 - By the medians the short run's p99 is 2.2 times the floor's, and against the floor's best run 3.1 times. The host took 0.08 to 0.14 cores from our three runs, and 0.42, 0.80 and 0.07 from the baseline's, whose second run therefore says little.
 - **The ten minutes miss by far, because the one disk has slow spells** once the nodes begin to clean their files. In seven of the ten minutes the usual p99 was 9 to 12 ms. [The journal](pinning.md#what-the-worst-windows-were) has each minute. The host took 0.24 cores.
-- The ten minutes were run once more at `782fd4d`, after [the fixes of bugs](../docs/costs.md), on 32 cores and 125 GB. None of 24 million updates failed, and the verdict was clean. The p50 was 4.4 ms and the p99 **123 ms**, at 302 µs an update.
+- The ten minutes were run once more at `782fd4d`, after [the fixes of bugs](costs-of-the-fixes.md), on 32 cores and 125 GB. None of 24 million updates failed, and the verdict was clean. The p50 was 4.4 ms and the p99 **123 ms**, at 302 µs an update.
 - The highest rate is no proof of its target. A search with the full hold of 30 s ran out of our time for it, and left no figure.
 - The present code has **not been measured on separate machines,** nor with `soak.json`.
 
@@ -45,7 +45,7 @@ Everything from here on was measured while every update locked first.
 - [24 nodes](#growth) carry 400,000 a second, at a p99 of **0.5 s** and with **a few failures**.
 
 Every run below had syncs on, all 28 databases receiving, and a
-clean verdict unless it says otherwise. Bold is a miss. [The benchmark](../docs/benchmark.md) explains the figures.
+clean verdict unless it says otherwise. Bold is a miss. [The benchmark](../workloads/README.md) explains the figures.
 
 ## The machines
 
@@ -176,7 +176,7 @@ every client talks to every node, so that packets carry fewer messages as the cl
 
 ### growth.json
 
-On 24 nodes and 34 load machines with a store each, [run as described](../docs/benchmark.md#growthjson-on-24-nodes).
+On 24 nodes and 34 load machines with a store each, [run as described](../workloads/README.md#growthjson-on-24-nodes).
 
 | | failed, of 72 million | p50 / p99 ms | lag p99 | verdict |
 | --- | --- | --- | --- | --- |

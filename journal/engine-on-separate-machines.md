@@ -1,6 +1,6 @@
 # Our own engine on separate machines
 
-**The changes that this entry tells of are not in this release.** They were on the branch `unreleased`, which this repository does not have. [The gate](gate.md#the-second-try) says why they were left out.
+**The changes that this entry tells of were lost, and its two fixes were [written anew](many-nodes.md).** They were on the branch `unreleased`, which this repository does not have. [The gate](gate.md#the-second-try) says why they were left out.
 
 ## The questions
 

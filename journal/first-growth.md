@@ -47,7 +47,7 @@ target: few clients send several messages in a packet, and share their grants. I
 
 ## growth.json
 
-On 24 nodes with 8 GiB of heap, and 34 load machines with a store each, [run as described](../docs/benchmark.md#growthjson-on-24-nodes). Idle links took 1.2 to 1.3 ms.
+On 24 nodes with 8 GiB of heap, and 34 load machines with a store each, [run as described](../workloads/README.md#growthjson-on-24-nodes). Idle links took 1.2 to 1.3 ms.
 The target is 400,000 a second at p99 <= 20 ms. Only the first row is the file itself. The others are two copies with steps of 10 to 30 s and no preload.
 
 | clients | offered | completed a second | p50 / p99 ms | loaded links, ms | verdict |

@@ -70,3 +70,9 @@ A node now takes back three shards a second, and only while its loops keep up as
 One node with 24 shards and a million entities was killed and started, once. Its main thread used 3.5 s of processor time until it listened, and recovering the log and opening the shards took 1.2 s. Replay took 9.4 s on the loops and 6.3 s on the record writers.
 No shard had reached `snapshot_bytes`, so it replayed everything: that setting holds for each shard, and there are now eight times as many. A smaller value is the first thing to try, against its cost at the peak.
 A second start spent 5.2 s on the opening, so these figures are rough.
+
+## The mildly slow link
+
+Half of a node's longest turn stood for what its turns add to a delay. That is far too much if one turn in many is long, and it was both taken off the node's own 53 ms and held against it as its peers' delay.
+Beats now carry the mean as well, and the lower of the two counts. With that alone, the simulated nodes still missed the link for over 5 s in one seed of the first six, since little is left of 53 ms above the least of 40.
+So a node's own pauses are no longer taken off, and only excuse a delay of which they explain half. Sixty seeds then passed, and K5 passed in its one run, on four crowded cores.

@@ -1,5 +1,7 @@
 # Keeping confirmed updates
 
+Most kept updates [now point into the log](one-copy.md), which cured the cost that this entry ends with.
+
 ## The problem
 
 In a trial of a hospital's day, one fail-over to an asynchronous standby lost 142 of 460 acknowledged drug orders, all of which had been billed. Fencepost noticed, but it had trimmed each update when the database confirmed it.

@@ -48,6 +48,8 @@ The aim of 60,000 is missed. Of MariaDB's 550 ms for a batch, the lanes took 390
 
 ## The options
 
+The first two were [built later](tied-beside-lanes.md), with a cheaper reading.
+
 | option | why not |
 | --- | --- |
 | Read the tying columns first, as the prototype did, and send the tied updates ahead | It reads every row once more, and takes a further transaction's round trips |
@@ -64,6 +66,5 @@ The aim of 60,000 is missed. Of MariaDB's 550 ms for a batch, the lanes took 390
 
 ## What is left
 
-- The search through SQL text is still there, so an undeclared audit trigger still orders nothing. Letting the catalogue alone decide would delete about 1,000 lines, and order every database with undeclared code. About 240 of the cases have such code, and each would have to be declared and run again.
 - A new row with a bed is tied, so admissions go through one connection.
 - The first time that a row is locked, its batch still waits a second, and then halves its lane to find it.

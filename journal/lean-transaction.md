@@ -57,5 +57,6 @@ In lanes, MariaDB's shared `UPDATE` took the statements of a row from 2.9 to 1.5
 
 ## What is left
 
-On MariaDB, an event that exactly undoes what a trigger has done to its own update's value hides that from the late read. The row then holds the part, and the update is applied, where alone it would be rejected.
+On MariaDB, an event that exactly undid what a trigger had done to a value hid that from the late read, and the update was applied where alone it is rejected. So rows are now read back before any event there, unless the table has no `BEFORE` trigger.
+That costs undeclared code one statement for each update with events. Where parts share a statement, they share that read too.
 A guarded `read` of a department's own statements still runs before and after each write, since nothing else says what it would give.

@@ -56,7 +56,7 @@ At 60,000 a second, with nothing left for the order, the lag then reaches 2.4 s.
 - Once 1,000 wait, a new chain is first asked whether it has any backlog, and passes them if not.
 - A chain that the database has left to the order is remembered, so that a busy one is not read and offered again and again.
 
-The fast lane opens once the order is 500 ms behind. In the simulator, an untied update arrives within a second beside a silent shard, a locked row, or another shard's slow backlog. Beside a silent shard it did not before.
+The fast lane opened once the order was 500 ms behind. [Now](ward-at-the-peak.md#the-fast-lane) it must have stood still for that long, or be a second behind. In the simulator, an untied update arrives within a second beside a silent shard, a locked row, or another shard's slow backlog. Beside a silent shard it did not before.
 
 ## Measured
 

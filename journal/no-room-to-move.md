@@ -25,3 +25,10 @@ The price is that a node with a real fault is relieved after about 12 s instead 
 
 These were weighed by reasoning, and not built. The rule is tested on simulated nodes (`FitnessTest`). The next `peak.json` on separate machines, at `e774209a`, had 8 changes of leader.
 It also had six shards instead of 24, other changes and other hosts, so that does not show what this rule gains by itself.
+
+## Peers that are full
+
+On [twelve full machines](twelve-machines.md), four nodes called their links slow, and handed their shards to peers that had no room either. Now no look counts against a node while most of its peers have had work left over for a whole look.
+That holds only before a verdict. Afterwards the peers may be full because of its shards, and a node with a bad link would come back and relapse.
+
+The price is that a real fault is not relieved during an overload of most nodes. The rule is tested on simulated nodes. Whether the twelve machines' loops were full by this measure is not known, since they were not run again.

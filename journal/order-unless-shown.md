@@ -1,5 +1,7 @@
 # Keep the order unless it is shown not to matter
 
+The search that this page describes was later [replaced by declarations](declared-ties.md). The backstop remains.
+
 ## The problem
 
 A database was ordered only if a search found a key that ties its entities together. Each thing that the search could not follow counted as harmless.

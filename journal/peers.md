@@ -2,7 +2,7 @@
 
 A ratio against a badly set up peer is worth nothing. So `bench --peer` gives PostgreSQL, ZooKeeper and
 etcd the same draws and clock as Fencepost, and settles doubts in their favour.
-[docs/benchmark.md](../docs/benchmark.md) has the commands. The figures here chose the setups. They come
+[docs/benchmark.md](../workloads/README.md) has the commands. The figures here chose the setups. They come
 from a crowded machine, one run each, and are not the comparison.
 
 The job is: lock, read the record, and save it with an outbox entry for each changed part, synced on two

@@ -27,7 +27,7 @@ A throwaway script moved the threads of a running benchmark every two seconds, s
 On a machine that was also building, a short time slice for urgent threads gave 33 ms against 29, keeping them off the core that takes the disk's interrupts 39, and real-time priority 16. The last also needs privileges.
 
 We kept the last row, because it needs no table of which thread goes where. It follows a change of leader, and suits any number of cores or shards.
-A node does it if it is given [`reserved_cores`](../docs/configuration.md#reserving-cores), and the benchmark divides a machine of 32 cores in that way.
+A node does it if it is given [`reserved_cores`](../docs/configuration.md), and the benchmark divides a machine of 32 cores in that way.
 
 **The first version collapsed.** Other programs took the cores that were left for background work, so followers, collectors and databases starved, and 41% of the updates failed.
 Background threads may now borrow the reserved cores while the shared ones are full, and an urgent thread that fits on no reserved core is not pinned. We have not repeated that run.

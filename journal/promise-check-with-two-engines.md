@@ -156,7 +156,7 @@ A promise counts as held if any plan judged it, and none broke it.
 
 ## The new engine
 
-**The check of [the new engine](../docs/engine.md) is unfinished.** Of its 44 default plans, 10 were clean, 2 broke time limits, 4 were cut short, and 28 were not run. No record that was judged shows a lost update or a wrong answer.
+**The check of [the new engine](../node/README.md) is unfinished.** Of its 44 default plans, 10 were clean, 2 broke time limits, 4 were cut short, and 28 were not run. No record that was judged shows a lost update or a wrong answer.
 Each ran by itself with seed 4101, on two to six cores of a machine whose load was between 150 and 300. Earlier tries, with less than two cores, never reached their first fault. All gave the nodes a fifth of the usual code cache.
 
 | plan | commit | result |

@@ -34,7 +34,6 @@ That it is enough to check when a patch arrives. With 50 patches waiting behind 
 all would have been saved: fifteen times the test's budget. The leader now checks again just before it logs a turn. What is in the log but not yet replayed is still
 not counted, so the budget can be passed by that, which [is bounded](request-limits.md) at about 32 MiB.
 
-## What is left
+## When room returns
 
-Keys are dropped a whole period at a time. A budget that fills in the first hour of a period stays full for nearly two days. Shorter periods would
-free room sooner, but every keyed patch would have to look into each of them.
+Keys are dropped a whole period at a time, so a budget that filled in the first hour of a period stayed full for nearly two days. [A period now ends early](bugs/JO22-full-budget-of-receipts-outlasts-its-keys.md) once it holds a quarter of the budget.

@@ -37,11 +37,12 @@ For MariaDB I found no proof. Its `server_id` changes in a fail-over, but equall
 - **A second fail-over in the middle of a rewind lost an update unnoticed.** The first rewind had dismissed all witnesses, and noted whichever server it found at its end. Now it keeps the server that it began for. The test still failed, since the first rewind's deliveries made ten seconds look healthy. So a rewind reaches back beyond the one just before it.
 - **A slow resync could list as lost what a rewind had queued again meanwhile.** A repair now logs nothing if a rewind has moved on since it first looked.
 - **Live updates were parked as undecided after a complete rewind** (the case NA2, and three of seven fail-overs under load). A transaction checks all shards' witnesses before it runs a possible repeat, and took them to stay true. Some were three seconds old, or of shards that were still rewinding. A write now names its last rewind, and only the witnesses that have been through that count.
-- **A second fail-over was declined** (NA4), since updates that were still queued from the first counted as lost a minute ago. **A shard's first update passed a rewind** (NA3), since only used queues noted the timeline. That gap is still there for two seconds after a resume.
+- **A second fail-over was declined** (NA4), since updates that were still queued from the first counted as lost a minute ago. **A shard's first update passed a rewind** (NA3), since only used queues noted the timeline. The same gap lay open for up to two seconds after a resume, since a pause forgets the timeline.
+  A shard that has noted none now asks at once, and lends nothing to an ordered batch until it has the answer in its log. Without that, 12 of the 14 seeds of the new test failed, and with it none of 102. If the question fails, the shard goes on, or a server that cannot answer it would get nothing.
 
 In the case RW1, a fail-over under load loses 365 charges while a node dies. All were back, once and in order, 3.0 s after the promotion (one run, on four cores).
 
-The events of a queued deletion used to run on the row as a restored database had it. After a rewind they find the row that the lost updates left, as the case RW2 shows. After a resync without one, they still do not.
+The events of a queued deletion used to run on the row as a restored database had it. After a rewind they find the row that the lost updates left, as the case RW2 shows. Such a deletion now also keeps the part that it replaces, as a part behind queued events does, so a resync without a rewind sets that first. The random test of resyncs had missed this, because it still took a deletion's events to run after it. Once corrected, it failed without the fix.
 
 ## What it costs
 

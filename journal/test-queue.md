@@ -19,6 +19,7 @@ One queue holds every check and every class, longest first. A job gets cores of 
 
 The whole run took **14 min 37 s** at `0b965537`, once, in a fresh clone with Maven's cache full, on 32 cores that did nothing else. 5,220 tests passed and 5 were skipped. That leaves 23 s for new tests.
 It has not been run whole on two cores, or by a user who is not root. Every job has run on two or four.
+Such a user ran the build and nine classes on two cores at `93a2e3bf`, chosen for needing servers, a browser, preloaded libraries or mounts. 82 tests passed, and the two that mount a disk were skipped.
 
 ## What lost
 

@@ -114,3 +114,54 @@ The method is the same, on six other machines whose round trip was 1 ms at best.
 - **A loop still waits for a core two thirds as long as it runs,** beside 2.5 idle cores. On these machines that and the tunnel make a commit of 10 ms out of a sync of 0.5. No run here can tell the host's part in it from ours.
 - **Kept updates do not fit a disk of 24 GB.** They yield to the records, as they should, and the window shrank to about a second. Status said so.
 - **The processor time is 1.8 times the prototype's,** on a cluster that batches more than a quiet one would, because it is slower.
+
+## The third question
+
+It was written before its run. Since the second, kept updates point into the log's files, record writers wait for no disk, and the client paces by node. The short run on one machine is back at a p99 of about 7 ms.
+That machine's disk does not hold ten minutes of three nodes' writes, and its cleaner never starts in the short run. **With a disk for each node, is the full job now clean, and does its tail still begin with the cleaner?**
+
+## The third run: `6deb0766`
+
+The method is the same, on six other machines with a round trip of 2 ms at best. One node's machine lost 2.1 of its 8 cores to its host, and the others 0.5 to 1.9, so the waits again compare with nothing.
+
+**It was clean.** None of the 24 million updates failed. The robbed node left the lead to the others for nearly all of the run, so two nodes led the whole peak.
+
+| | second run | third run | the limit, counted as above |
+| --- | --- | --- | --- |
+| failed updates | 90,124 | 0 | 0 |
+| an update, typical | 26 ms | 34 ms | 6.4 ms |
+| an update, slowest 1% | 13,033 ms | 201 ms | 8.4 ms |
+| the busiest database's lag, typical and slowest 1% | 303 and 2,269 ms | 72 and 307 ms | 3 ms |
+| the nodes' processor time for an update | 252 µs | 231 µs | 137 µs |
+| a node's writes to disk | 155 to 214 MB/s | 105 to 119 MB/s at first, and 162 with the cleaner | 72 MB/s |
+| changes of leader | 8 | 16 | 0 |
+| the collector's usual and longest pause | | 14 and 74 ms; 28 and 113 on the robbed node | |
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p99 of the typical tenth of a second, ms | 65 | 47 | 57 | 72 | 118 | 76 | 188 | 104 | 99 | 93 |
+
+The 28 databases' slowest 1% lay between 260 and 315 ms, with half of them under 282, so none was a straggler.
+
+| cores of 8, over the ten minutes | the robbed node | the other two | a load machine |
+| --- | --- | --- | --- |
+| computing | 1.6 | 2.4 to 2.6 | 1.8 to 2.1 |
+| in the kernel | 1.4 | 2.3 | 1.7 to 1.8 |
+| idle while the disk worked | 0.3 | 0.2 | 0.2 |
+| idle, waiting | 2.6 | 2.2 | 2.4 to 2.9 |
+| taken by the host | 2.1 | 0.5 to 0.8 | 0.8 to 1.9 |
+| the node's loops: running; waiting for a core | 0.5; 0.4 | 2.0; 1.1 | |
+
+### What stands in the way
+
+- **The typical update takes five times its limit, and waits for processors.** A leader's four loops were running or waiting for a core for three quarters of the time, beside two idle cores. The tunnels and the hosts have a part in that which no run here can measure.
+- **The tail about doubles in the second half,** when the cleaner adds half again to the writes. The run cannot tell that from the hosts' changing load.
+- **The robbed node took its shards back after each probation,** and gave them up again within 10 to 16 s.
+
+## The short run on one machine: `da135650`
+
+This is `peak-short.json` on a virtual machine of 32 cores whose disk did not throttle. The host took 0.07 cores. [Its slow windows mostly met the collector's pauses](stalls.md).
+
+| p50 and p99, ms | a sync of the log, p50 and p99 | µs an update | cores: loops | records' writers and cleaners | the log, with its zeros | calls to databases | followers' replay | compilers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2.4 and 8.3 | 0.5 and 2.0 | 308 | 7.4 | 1.4 | 1.2 | 0.9 | 0.5 | 0.4 |

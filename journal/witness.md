@@ -37,7 +37,7 @@ telling. Slots need no such signal: any silence longer than a slot leaves the la
 and the newest four stay, which gives a database in several stores a chance.
 
 Witnesses travel in the progress record that trims their entries. So there is no moment at which an update is gone from the queue
-and its batch unwatched, whatever crashes. [The page on databases](../docs/databases.md#a-database-that-went-back-in-time) lists what is still missed.
+and its batch unwatched, whatever crashes. [The page on databases](../docs/recovery.md#a-database-was-restored-from-a-backup) lists what is still missed.
 
 ## What it costs
 

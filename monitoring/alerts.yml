@@ -153,7 +153,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.database }} will never get some acknowledged updates. Give its department the list, and accept it."
-          runbook: docs/databases.md#updates-that-are-lost-for-good
+          runbook: docs/repairs.md#lost-updates
       - alert: FencepostDatabaseWentBack
         expr: max by (database) (fencepost_queue_restore_alarm) == 1
         labels: { severity: page }

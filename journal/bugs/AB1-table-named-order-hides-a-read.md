@@ -12,4 +12,4 @@
 
 **Cost.** A query of a written table with an index hint, or with a name of three parts, now orders its database.
 
-**Test.** `OrderNeededTest.noNameHidesARead`, and the case AB1.
+**Test.** The case AB1. The search has since been [deleted](../declared-ties.md), and `OrderNeededTest` shows that all code ties unless it is declared.

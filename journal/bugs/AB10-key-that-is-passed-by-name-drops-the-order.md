@@ -10,4 +10,4 @@
 
 **Cost.** A routine that passes the key on by name, and then changes rows, orders its database.
 
-**Test.** One more input of `OrderNeededTest.everyWayToAKeyOrToASharedRowNeedsOrder`, and the case AB10.
+**Test.** The case AB10. The search has since been [deleted](../declared-ties.md), and `OrderNeededTest` shows that all code ties unless it is declared.

@@ -10,4 +10,4 @@
 
 **Cost.** A trigger that only tidies the key, such as by `upper`, orders its database until `independent_entities` is set.
 
-**Test.** `OrderNeededTest.aRowIsAnEntitysOwnOnlyByOneColumnThatKeepsItsKey`, and the case AB3.
+**Test.** The case AB3. The search has since been [deleted](../declared-ties.md), and `OrderNeededTest` shows that all code ties unless it is declared.

@@ -14,4 +14,4 @@
 
 **Cost.** Two events of one kind of entity that cut its key and change one table now order their database. A routine is read once for each event that calls it.
 
-**Test.** `OrderNeededTest.aPolicyIsAQueryToo`, `aKeyWithoutItsPrefixMayBeAnotherKindOfEntitys`, two more inputs of `everyWayToAKeyOrToASharedRowNeedsOrder`, and the case AB5.
+**Test.** The case AB5. The search has since been [deleted](../declared-ties.md), and `OrderNeededTest` shows that all code ties unless it is declared.

@@ -10,4 +10,4 @@
 
 **What remains.** Some harmless schemas are still ordered until their entities are declared independent. One is a table with a policy that reads a cascading child, even if the policy is for another role.
 
-**Test.** `OrderNeededTest.whatATriggerReturnsAfterTheRowAltersNothing`, one more input of `aKeyWithoutItsPrefixMayBeAnotherKindOfEntitys`, and the case AE2.
+**Test.** The case AE2. The search has since been [deleted](../declared-ties.md), and `OrderNeededTest` shows that all code ties unless it is declared.

@@ -14,6 +14,9 @@ whose connection is still open, and a leader waits that much longer for its majo
 - In `node`, `Sites.found` sets it, and the first link that a test cuts clears it, so every planned election has the real timeouts. Two tests in `ReplicationTest`, three in `RebuildTest` and one in `MoveTest` set it again
   for a part in which no election is planned. So do `SlowSplitTest` and one test in `ReshapeTest`, which assume that a leads.
 
-Torture, the benchmark, the failover tests and `SickNodeTest` keep the real timeouts throughout. So does the demo, whose grants are committed within milliseconds, and which a stall just then can still fail.
+Torture, the benchmark, the failover tests and `SickNodeTest` keep the real timeouts throughout. So does the demo.
+
+**The demo** commits its grants within milliseconds, and we took that for enough. Then one run of CI failed with `FENCED` in its second act. Its logs were lost, so a stall is only the likely cause.
+The demo was a wrong application, since the manual says to lock again and redo the change. It now does, and `DemoTest` restarts the leader at that very line.
 
 **Test.** The classes that had failed, run with all their processes stopped for 0.7 s every 3.7 s.

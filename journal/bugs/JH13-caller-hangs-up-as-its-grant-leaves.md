@@ -8,6 +8,6 @@
 
 **What is fixed.** A leader releases a grant that it could not hand to its call. A grant that was on its way between nodes is withdrawn, as [ZC3](ZC3-lock-waits-behind-its-own-copy.md) describes. The case then stalled in 3 of 40 tries, where it had in 3 of 6.
 
-**Why it is open.** The race on the last hop remains. The node writes the grant before it sees that the connection has closed, and the caller closes without having read it. To the node, that caller looks like one that has read its grant and will commit on another connection. Releasing both would fence the second. Only an acknowledgement could tell them apart, and programs that follow the manual send none. That this race caused the remaining stalls was not traced.
+**Why it is open.** The race on the last hop remains. The node writes the grant before it sees that the connection has closed, and the caller closes without having read it. To the node, that caller looks like one that has read its grant and will commit on another connection. Releasing both would fence the second. Only an acknowledgement could tell them apart, and programs that follow the manual send none. TCP almost tells: a caller that has closed answers the grant with a reset. But some proxies end their connections with a reset after they have read all, and their callers would be fenced. That was not built. That this race caused the remaining stalls was not traced.
 
 **Test.** `SingleCallTest` and `PassedOnLocksTest`. The case JH13 is still expected to fail, though it can pass by chance.

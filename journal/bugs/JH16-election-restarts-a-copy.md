@@ -10,4 +10,6 @@
 
 **Cost.** The copy waits 10 s for a lender that has died. With three replicas the shard has no majority meanwhile, so that double fault lasts 10 s longer if the lender never returns. If the new leader's log no longer reaches back to the old snapshot, a second copy follows.
 
+**It came back once.** For a while a dead lender was awaited only for a second for each 100 MB copied. That assumed a fast link, so a slow copy could again begin anew at each restart, and it was taken back.
+
 **Test.** `HeldCopyTest`, and the case JH16.

@@ -8,4 +8,4 @@
 
 **Fix.** Both match whole words.
 
-**Test.** `SqlSketchTest`, and the case MB2.
+**Test.** The case MB2. The search has since been [deleted](../declared-ties.md), and `OrderNeededTest` shows that all code ties unless it is declared.

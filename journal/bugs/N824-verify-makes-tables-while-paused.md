@@ -10,6 +10,6 @@
 If so, a fence that could be stamped is read without a stamp, the deleted keys stay as they are, and a missing table fails the read. A database that has all its tables is read as before, paused or not.
 `resync`, `reconcile`, `remove`, an import and an override read as they always did, and so must still wait for the restore's end.
 
-`pause` does not wait for a `verify`. One that found a table missing just before the pause may still make it.
+A `verify` that found a table missing just before the pause could still make it (JO17). So a node confirms a pause only once the reads that it had under way have ended. Later ones do not hold it up, since they know of the pause.
 
-**Test.** The three tests of an onlooker in `StampTableTest`, the mutants `verify-makes-tables-in-a-pause`, `verify-stamps-in-a-pause` and `verify-alters-in-a-pause`, and the case N824.
+**Test.** The four tests of an onlooker in `StampTableTest`, the mutants `verify-makes-tables-in-a-pause`, `verify-stamps-in-a-pause` and `verify-alters-in-a-pause`, and the cases N824 and N983.

@@ -272,6 +272,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [N960. A database that was not seen to be empty passed for empty](N960-hidden-rows-pass-for-absent.md)
 - [N961. `reconcile --all` called all settled, and left rows to be parked](N961-reconcile-skips-rows-whose-updates-lag.md)
 - [N962. A renamed table got deleted rows back, and an empty one parked updates](N962-renamed-table-gets-deleted-rows-back.md)
+- [N990. A restore dropped a field that the department never stores](N990-restore-drops-a-field-that-is-never-stored.md)
 - [N963. A password that was wrong for 30 s got the account blocked](N963-wrong-password-blocks-the-account.md)
 - [N964. A decision was booked as a charge](N964-decision-is-booked-as-a-charge.md)
 - [N965. A resync overwrites what a department has put into its rows](N965-resync-overwrites-a-backfill.md)
@@ -398,7 +399,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 - [HU7. A miscased schema sent charges to another table](HU7-miscased-schema-sends-charges-to-another-table.md)
 - [JB4. A trigger changed the ready-made table's value unnoticed](JB4-trigger-changes-the-value-of-the-ready-made-table.md)
 - [JO1. Commands give up on a slow cluster](JO1-commands-give-up-on-slow-disks.md)
-- [JO8, JO17. Two leads about repairs (open)](JO8-leads-about-repairs.md)
+- [JO8, JO17. Two leads about repairs](JO8-leads-about-repairs.md)
 - [ff --git a/targets/src/main/java/io/fencepost/targets/jdbc/delivery/Attempt.java b/targets/src/main/java/io/fencepost/targets/jdbc/delivery/Attempt.java](N442-digests.patch)
 - [OP2. A new column passed for a renamed one](OP2-update-erases-a-column-that-looks-renamed.md)
 - [OP3. A resync leaves a new table unfilled](OP3-resync-leaves-a-new-table-unfilled.md)
@@ -629,7 +630,7 @@ The bugs that are still open are [the README's known issues](../../README.md#kno
 
 `./fencepost bench workloads/peak-short.json` ran three times on each of two commits, in turn, on one machine with 32 cores. All six verdicts were clean.
 The nodes spent 284 to 286 µs of processor time on an operation at `ceda6a0`, and 275 to 287 µs at `804b5d4`, which is no measurable change. The callers' waits were not compared.
-The fixes of the W, S, H and T bugs are in both commits. [The table of costs](../../docs/costs.md#measured) has later figures.
+The fixes of the W, S, H and T bugs are in both commits. [The table of costs](../costs-of-the-fixes.md#measured) has later figures.
 - [YB4. MariaDB emptied the parameters in a list of values](YB4-list-of-values-empties-its-parameters.md)
 - [YB5. A number was text beside an absent field](YB5-number-is-text-beside-an-absent-field.md)
 - [YB6, YB12. A procedure skipped a locked row](YB6-procedure-skips-a-locked-row.md)

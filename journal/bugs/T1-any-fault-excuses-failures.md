@@ -6,6 +6,6 @@
 
 **Cause.** The limit on failures was off in any workload with faults.
 
-**Fix.** Each failure is judged against [the time that each fault accounts for](../../docs/benchmark.md#the-verdict). It costs nothing.
+**Fix.** Each failure is judged against [the time that each fault accounts for](../../workloads/README.md#the-verdict). It costs nothing.
 
 **Test.** `FiguresTest.aFaultExcusesOnlyTheFailuresThatItCanHaveCaused`, and the mutant `any-fault-excuses-failures`. It has no case.

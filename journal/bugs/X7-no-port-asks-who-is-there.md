@@ -12,7 +12,7 @@ which names one role. `Access` is the one table of calls and roles, and denies t
 
 What it costs:
 
-- With TLS, the nodes spend about a tenth more processor time on `workloads/peak-short.json`, and an update's median wait goes from 3.1 to 4.2 ms ([the figures](../../docs/costs.md#measured)).
+- With TLS, the nodes spend about a tenth more processor time on `workloads/peak-short.json`, and an update's median wait goes from 3.1 to 4.2 ms ([the figures](../costs-of-the-fixes.md#measured)).
 - A node that listened beyond loopback does not start after its upgrade until its file has one of the two keys, and commit cffc0f2 accepts neither. The case R14 listens on `::`, so its files now say `insecure`.
 - Moving a cluster to TLS takes a stop of all nodes. No format has changed, and without `tls` no byte on a wire has.
 - With TLS, `nodes override-guard` needs a node's certificate, since it calls `Admin.Share`.

@@ -8,4 +8,4 @@
 
 **Fix.** An equation counts only if it is a whole term of a conjunction, is about the statement's own table, and has one of a few spellings of the key. A parameter that is given another value is not the key. An insert must have the key in every row, and an update or deletion that joins is a doubt. It costs order for more databases, such as one that takes the key apart with `split_part`.
 
-**Test.** Fifteen more inputs of `OrderNeededTest.everyWayToAKeyOrToASharedRowNeedsOrder`, and the case YB1.
+**Test.** The case YB1. The search has since been [deleted](../declared-ties.md), and `OrderNeededTest` shows that all code ties unless it is declared.

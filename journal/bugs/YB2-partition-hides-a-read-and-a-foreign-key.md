@@ -8,4 +8,4 @@
 
 **Fix.** Each table, and each end of a foreign key, goes by the root of its tree. The keys of the whole tree count. So tables that inherit from one parent count as one, which may order their database. [ZB4](ZB4-independent-entities-cannot-be-declared.md) narrowed that.
 
-**Test.** Four more inputs of `OrderNeededTest.everyWayToAKeyOrToASharedRowNeedsOrder`, and the case YB2.
+**Test.** The case YB2. The search has since been [deleted](../declared-ties.md), and `OrderNeededTest` shows that all code ties unless it is declared.

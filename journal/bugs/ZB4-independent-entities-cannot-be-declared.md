@@ -12,4 +12,4 @@
 
 **Cost.** The second search reads the routines again. No time was measured.
 
-**Test.** `OrderNeededTest.aKeyThatMayHoldTheEntitysOwnIsOnlyADoubt`, three inputs with inheritance in that class, and the case ZB4.
+**Test.** The case ZB4. The search has since been [deleted](../declared-ties.md), and `OrderNeededTest` shows that all code ties unless it is declared.

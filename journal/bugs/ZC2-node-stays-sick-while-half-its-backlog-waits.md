@@ -11,3 +11,13 @@
 **Cost.** A node's health grows by a few bytes for each replica and database with a queue. The field is new in this version, and is not stored.
 
 **Test.** `ParticipationTest`, and the case ZC2.
+
+## A second cause
+
+**How it showed.** On one engine, and on starved processors, the case's node came back, replayed the deliveries, and stayed sick with 288 MiB free. It held 278 MiB for a backlog of 175.
+
+**Cause.** A backlog was compacted again only once the size of its files had changed. This one seems to have been compacted halfway through its delivery. The remaining deletions stayed in memory, and a node that stands aside writes nothing that would flush them. The unit test shows that order of events.
+
+**Fix.** A queue that has shrunk since the last compaction counts as a change too.
+
+**Test.** `ReclaimerTest.aBacklogThatWasCompactedHalfwayGivesBackTheRestThoughNothingIsFlushed`, which fails without the fix.

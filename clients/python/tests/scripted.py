@@ -37,6 +37,7 @@ class ScriptedTest(unittest.TestCase):
         self.bodies: dict[str, list[bytes]] = defaultdict(list)
         self.ports: dict[str, list[int]] = defaultdict(list)
         self.keys: list[str | None] = []
+        self.actors: dict[str, str | None] = {}
         self.frozen: set[int] = set()
         self.ended = threading.Event()
         self.clock = self.enterContext(mock.patch("fencepost._timing.time"))
@@ -64,6 +65,7 @@ class ScriptedTest(unittest.TestCase):
             return
         self.bodies[action].append(body)
         self.ports[action].append(port)
+        self.actors[action] = request.headers.get("Fencepost-Actor")
         if action == "patch":
             self.keys.append(request.headers.get("Idempotency-Key"))
         steps = self.script[action]

@@ -21,10 +21,10 @@ from textwrap import dedent
 from typing import Any
 from unittest.mock import patch
 
-from fencepost import Change, Deliveries, Delivery, EntityRecord, Event, Fencepost, RefusedError
+from fencepost import Change, Deliveries, Delivery, EntityRecord, Event, Fencepost, RefusedError, UnknownPartError
 
 # These JVMs live too briefly for what makes a node fast to pay.
-LIGHT = "-Xms96m -Xmx512m -XX:TieredStopAtLevel=1 -XX:-UseShenandoahGC -XX:+UseSerialGC -XX:-UseTransparentHugePages"
+LIGHT = "-Xms96m -Xmx512m -XX:TieredStopAtLevel=1 -XX:-UseG1GC -XX:+UseSerialGC -XX:-UseTransparentHugePages"
 DATABASES = "--databases=billing,pharmacy"
 VISIT = {"billing": [{"op": "increment", "path": "/visits", "value": 1}]}
 
@@ -119,6 +119,29 @@ class RealCluster(unittest.TestCase):
             os.wait()
             print(client.patch("forked", {VISIT}, idempotency_key=False).parts)"""
         self.assertEqual(self.program(code), "{'billing': {'visits': 2}}\n")
+
+    def test_a_part_that_was_not_asked_for_is_unknown(self) -> None:
+        self.assertEqual(self.client.get("narrow", only=[]), EntityRecord(0, {}, only=()))
+        self.client.update("narrow", lambda _: {"pharmacy": "aspirin"}, only=[])
+        self.client.update("narrow", visit, only=["billing"])
+
+        record = self.client.get("narrow", only=["billing"])
+        self.assertEqual(record.known_parts, {"billing": {"visits": 1}})
+        self.assertRaises(UnknownPartError, record.parts)
+        self.assertRaises(UnknownPartError, self.client.update, "narrow", visit, only=["pharmacy"])
+        self.assertEqual(self.client.patch("narrow", VISIT, only=["pharmacy"]).parts, {"pharmacy": "aspirin"})
+
+    def test_a_hidden_part_is_unknown_and_fails_an_update_at_once(self) -> None:
+        self.client.update("hidden", lambda _: {"pharmacy": "lithium"})
+        cli("access", "set", "local-application", "--read=billing", "--write=billing", f"--dir={self.cluster.folder}")
+        self.addCleanup(cli, "access", "clear", "local-application", f"--dir={self.cluster.folder}")
+
+        self.client.update("hidden", visit)
+        record = self.client.get("hidden")
+        self.assertEqual((record.known_parts, record.hidden_parts), ({"billing": {"visits": 1}}, ("pharmacy",)))
+        self.assertRaises(UnknownPartError, self.client.update, "hidden", lambda it: {"billing": it.part("pharmacy")})
+        with self.assertRaisesRegex(RefusedError, "FORBIDDEN"):
+            self.client.update("hidden", lambda _: {"pharmacy": None})
 
     def test_keys_stay_text_and_numbers_exact(self) -> None:
         for key in ("a/b", "a%2Fb", "a/b/lock", "a b", "a+b", "a?b#c;d", "Zoë 🏥"):

@@ -3,9 +3,11 @@ import subprocess
 import sys
 import threading
 import time
+from collections import OrderedDict
 from contextlib import suppress
 from decimal import Decimal
 from functools import partial
+from http import HTTPMethod, HTTPStatus
 from typing import Any
 
 from fencepost import Change, EntityRecord, Event, Fencepost, RefusedError, UnknownOutcomeError, UpdateResult
@@ -48,6 +50,13 @@ class Outcomes(ScriptedTest):
         self.assertEqual((self.client.update("k", self.visit).version, self.runs), (2, 2))
         self.assertRaisesRegex(RefusedError, "BACKLOG_FULL", self.client.update, "k", self.visit)
         self.assertEqual(self.runs, 3)
+
+    def test_each_lock_and_write_names_its_actor(self) -> None:
+        self.script["commit"] = self.script["patch"] = [saved(1)]
+        self.client.update("k", self.visit, actor="ann")
+        self.client.patch("k", VISIT, actor="bob")
+        self.assertEqual([self.actors[kind] for kind in ("lock", "commit", "patch")], ["ann", "ann", "bob"])
+        self.assertRaises(ValueError, self.client.get, "k", actor="a\nb")
 
     def test_each_patch_has_one_key_for_all_its_copies(self) -> None:
         self.script["patch"] = [HANG_UP, saved(1)]
@@ -184,6 +193,13 @@ class Outcomes(ScriptedTest):
         self.script["commit"] = [saved(1)]
         self.client.update("k", EntityRecord.parts)
         self.assertEqual(self.bodies["commit"], [b'{"token":1,"parts":%s}' % parts])
+
+    def test_subclasses_are_written_as_the_values_that_they_are(self) -> None:
+        part = OrderedDict(status=HTTPStatus.OK, verb=HTTPMethod.GET, doses=(0.5, Decimal("1.0"), False, None))
+        self.script["commit"] = [saved(1)]
+        self.client.update("k", lambda _: {"a": part})
+        written = b'{"a":{"status":200,"verb":"GET","doses":[0.5,1.0,false,null]}}'
+        self.assertEqual(self.bodies["commit"], [b'{"token":1,"parts":%s}' % written])
 
     def test_waits_name_their_databases_and_a_timeout_is_no_refusal(self) -> None:
         self.client.update("k", lambda _: {}, lock_after_delivery=["lab"])

@@ -41,14 +41,14 @@ export class RetryBudget {
 
   #tick(): void {
     this.#isTicking = false;
-    this.#line = this.#line.filter((turn) => !turn.signal.aborted);
+    this.#line = this.#line.filter((turn) => !turn.hasEnded);
     this.#earn(2 ** Math.min(this.#quietTicks++, MOST_DOUBLINGS));
   }
 
   #earn(repeats: number): void {
     this.#allowance += repeats;
     for (let turn; this.#allowance >= 1 && (turn = this.#line.pop());) {
-      this.#allowance -= turn.signal.aborted ? 0 : 1;
+      this.#allowance -= turn.hasEnded ? 0 : 1;
       turn.end();
     }
     this.#allowance = Math.min(this.#allowance, MOST_SAVED);

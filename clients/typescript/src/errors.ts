@@ -2,6 +2,7 @@
 export type RefusalCode =
   | "INVALID"
   | "UNKNOWN_DATABASE"
+  | "FORBIDDEN"
   | "TOO_LARGE"
   | "PRECONDITION_FAILED"
   | "REQUEST_REUSED"
@@ -46,13 +47,20 @@ export class UnknownOutcomeError extends FencepostError {
   }
 }
 
-/** The part may or may not exist: its database is importing, and cannot be asked just now. */
+/**
+ * The part may or may not exist. Unless a lasting `reason` is given, its database is importing and
+ * cannot be asked just now.
+ */
 export class UnknownPartError extends Error {
   override readonly name = "UnknownPartError";
 
-  constructor(readonly databases: readonly string[]) {
+  constructor(
+    readonly databases: readonly string[],
+    readonly reason?: string,
+  ) {
     super(
-      `The part for ${databases.join(", ")} is unknown until its row is imported. Try again later.`,
+      reason ??
+        `The part for ${databases.join(", ")} is unknown until its row is imported. Try again later.`,
     );
   }
 }

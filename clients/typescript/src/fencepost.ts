@@ -2,10 +2,12 @@ import { asTimedOut, awaitRequest, type Deliveries } from "./delivery.js";
 import { isRefusal, RefusedError, UnknownOutcomeError } from "./errors.js";
 import {
   MAX_TIMEOUT_MS,
+  naming,
   wholeNumber,
   type CallOptions,
   type ClientOptions,
   type PatchOptions,
+  type ReadOptions,
   type UpdateOptions,
 } from "./options.js";
 import { patchRequest, sendPatch, type Patch, type PatchResult } from "./patch.js";
@@ -85,7 +87,12 @@ export class Fencepost<Parts extends object = AnyParts> {
   ): Promise<UpdateResult> {
     const path = pathOf(key);
     const leaseMs = checkedLease(options.leaseMs ?? this.#leaseMs);
-    const terms = { leaseMs, waitFor: [...(options.lockAfterDelivery ?? [])] };
+    const terms = {
+      leaseMs,
+      waitFor: [...(options.lockAfterDelivery ?? [])],
+      only: options.only?.slice(),
+      headers: naming(options.actor),
+    };
     return this.#call(options, (call) => update(this.#router, path, decide, terms, call));
   }
 
@@ -117,14 +124,20 @@ export class Fencepost<Parts extends object = AnyParts> {
    * The latest acknowledged record. It waits for no lock. An entity that was never written has
    * version 0 and no parts.
    */
-  async get(key: string, options: CallOptions = {}): Promise<EntityRecord<Parts>> {
-    const copy = { method: "GET", path: `${pathOf(key)}?allow_unknown_parts=true` } as const;
+  async get(key: string, options: ReadOptions = {}): Promise<EntityRecord<Parts>> {
+    const only = options.only?.slice();
+    const query = `allow_unknown_parts=true${only ? `&only=${only.map(encodeURIComponent).join()}` : ""}`;
+    const copy = {
+      method: "GET",
+      path: `${pathOf(key)}?${query}`,
+      headers: naming(options.actor),
+    } as const;
     const request = { kind: "read", nextCopy: () => copy, read: recordIn<Parts> } as const;
     try {
       return await this.#call(options, (call) => this.#router.send(request, call));
     } catch (error) {
       if (isRefusal(error, "NOT_FOUND")) {
-        return new EntityRecord(0, {});
+        return new EntityRecord(0, {}, [], only);
       }
       throw error;
     }

@@ -8,6 +8,8 @@ const RENEWALS_PER_LEASE = 3;
 export interface LockTerms {
   readonly leaseMs: number;
   readonly waitFor: readonly string[];
+  readonly only: readonly string[] | undefined;
+  readonly headers: Record<string, string>;
 }
 
 /** One turn of an entity's lock, from its arrival to its commit or release. */
@@ -15,6 +17,7 @@ export class Grant<Parts extends object> {
   private constructor(
     private readonly router: Router,
     private readonly path: string,
+    private readonly headers: Record<string, string>,
     private readonly token: number,
     private readonly leaseMs: number,
     readonly record: EntityRecord<Parts>,
@@ -27,7 +30,7 @@ export class Grant<Parts extends object> {
   static async acquire<Parts extends object>(
     router: Router,
     path: string,
-    { leaseMs, waitFor }: LockTerms,
+    { leaseMs, waitFor, only, headers }: LockTerms,
     call: Scope,
   ): Promise<Grant<Parts>> {
     const scope = call.child();
@@ -35,18 +38,21 @@ export class Grant<Parts extends object> {
       router.send(
         {
           kind: "lock",
-          nextCopy: () =>
-            post(path, "lock", {
+          nextCopy: () => ({
+            headers,
+            ...post(path, "lock", {
               lease_ms: leaseMs,
               wait_ms: waitMs(),
               allow_unknown_parts: true,
+              only,
               ...(waitFor.length > 0 && { wait_for: waitFor }),
             }),
+          }),
           read(body) {
             const { token, lease_ms: granted } = body;
             const record = recordIn<Parts>(body);
             return record && typeof token === "number" && typeof granted === "number"
-              ? new Grant(router, path, token, granted, record)
+              ? new Grant(router, path, headers, token, granted, record)
               : undefined;
           },
         },
@@ -101,7 +107,12 @@ export class Grant<Parts extends object> {
     return this.router.send(
       {
         kind: "commit",
-        nextCopy: () => ({ method: "POST", path: `${this.path}/commit`, body }),
+        nextCopy: () => ({
+          method: "POST",
+          path: `${this.path}/commit`,
+          headers: this.headers,
+          body,
+        }),
         read: ({ version }) => (version === this.token ? this.token : undefined),
       },
       call,

@@ -10,7 +10,7 @@ export type Json =
   | { [name: string]: Json | undefined };
 
 const NUMBER = /^-?(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([+-]?\d+))?$/;
-const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+const NUMBER_TOKEN = /[\d.eE+-]+/y;
 
 /**
  * A number that JavaScript would not write back as it came, such as `12.50` or `9007199254740993`.
@@ -64,22 +64,65 @@ function magnitude(text: string): string {
 /** Node 20's parser does not show a number's text, so such numbers pass it as marked strings. */
 export function parse(json: string): unknown {
   let mark = "";
-  const marked = json.replace(STRING_OR_NUMBER, (token) => {
-    if (token.startsWith('"') || (isSafe(Number(token)) && String(Number(token)) === token)) {
-      return token;
-    }
+  let marked = "";
+  let copied = 0;
+  for (const [from, until] of numbersToKeepIn(json)) {
     // Random, so that no string in a record can pass for a number.
     mark ||= crypto.randomUUID();
-    return `"${mark}${token}"`;
-  });
-  if (mark === "") {
-    return JSON.parse(json);
+    marked += `${json.slice(copied, from)}"${mark}${json.slice(from, until)}"`;
+    copied = until;
   }
-  return JSON.parse(marked, (_name, value: unknown) =>
-    typeof value === "string" && value.startsWith(mark)
-      ? new JsonNumber(value.slice(mark.length))
-      : value,
-  );
+  return mark === "" ? JSON.parse(json) : unmarked(JSON.parse(marked + json.slice(copied)), mark);
+}
+
+/** Where those begin and end that JavaScript would not write back as they came. */
+function numbersToKeepIn(json: string): [number, number][] {
+  const places: [number, number][] = [];
+  for (let at = 0; at < json.length;) {
+    const first = json[at]!;
+    if (first === '"') {
+      at = endOfString(json, at);
+    } else if (first === "-" || (first >= "0" && first <= "9")) {
+      NUMBER_TOKEN.lastIndex = at;
+      NUMBER_TOKEN.test(json);
+      const token = json.slice(at, NUMBER_TOKEN.lastIndex);
+      if (!isSafe(Number(token)) || String(Number(token)) !== token) {
+        places.push([at, at + token.length]);
+      }
+      at += token.length;
+    } else {
+      at++;
+    }
+  }
+  return places;
+}
+
+function endOfString(json: string, opening: number): number {
+  for (let quote = opening; (quote = json.indexOf('"', quote + 1)) >= 0;) {
+    let backslashes = 0;
+    while (json[quote - backslashes - 1] === "\\") {
+      backslashes++;
+    }
+    if (backslashes % 2 === 0) {
+      return quote + 1;
+    }
+  }
+  return json.length;
+}
+
+/** A reviver would take several times as long. */
+function unmarked(value: unknown, mark: string): unknown {
+  if (typeof value === "string") {
+    return value.startsWith(mark) ? new JsonNumber(value.slice(mark.length)) : value;
+  }
+  if (Array.isArray(value)) {
+    value.forEach((item, index) => (value[index] = unmarked(item, mark)));
+  } else if (isPlainObject(value)) {
+    for (const name of Object.keys(value)) {
+      value[name] = unmarked(value[name], mark);
+    }
+  }
+  return value;
 }
 
 /**
@@ -87,20 +130,30 @@ export function parse(json: string): unknown {
  * delete a part, and its `{}` for a `Map` or a promise would empty one.
  */
 export function stringify(value: unknown): string {
+  if (typeof value === "string") {
+    return JSON.stringify(value);
+  }
+  if (value === null || Number.isFinite(value) || typeof value === "boolean") {
+    return String(value);
+  }
   if (value instanceof JsonNumber || typeof value === "bigint") {
     return value.toString();
   }
+  let members = "";
   if (Array.isArray(value)) {
-    return `[${Array.from(value, stringify).join(",")}]`;
+    for (const item of value) {
+      members += (members && ",") + stringify(item);
+    }
+    return `[${members}]`;
   }
   if (isPlainObject(value)) {
-    const members = Object.entries(value)
-      .filter(([, member]) => member !== undefined)
-      .map(([name, member]) => `${JSON.stringify(name)}:${stringify(member)}`);
-    return `{${members.join(",")}}`;
-  }
-  if (value === null || Number.isFinite(value) || ["string", "boolean"].includes(typeof value)) {
-    return JSON.stringify(value);
+    for (const name of Object.keys(value)) {
+      const member = value[name];
+      if (member !== undefined) {
+        members += `${members && ","}${JSON.stringify(name)}:${stringify(member)}`;
+      }
+    }
+    return `{${members}}`;
   }
   const kind = typeof value === "object" ? "An instance of a class" : `This ${typeof value} value`;
   throw new TypeError(

@@ -67,13 +67,18 @@ export class Link {
     const sentMs = performance.now();
     this.#copies.add(copy);
     this.#watch ??= setInterval(() => this.#look(), this.silenceMs / LOOKS_PER_SILENCE);
+    // To abort a request that is over would cost as much as to send it.
+    let unanswered: AbortController | undefined = new AbortController();
+    copy.scope.onEnd(() => unanswered?.abort());
     try {
-      return await this.#exchange(request, copy.scope.signal);
+      const fate = await this.#exchange(request, unanswered.signal);
+      unanswered = undefined;
+      return fate;
     } catch (error) {
       const lookMs = this.silenceMs / LOOKS_PER_SILENCE;
       this.#countUnserved(Math.min(performance.now() - sentMs, (copy.looks + 1) * lookMs));
       const cause = error instanceof Error && error.cause instanceof Error ? error.cause : error;
-      const trouble = copy.scope.signal.aborted ? "no answer" : describe(cause);
+      const trouble = copy.scope.hasEnded ? "no answer" : describe(cause);
       return { kind: neverConnected(cause) ? "unsent" : "lost", trouble };
     } finally {
       copy.scope.end();
@@ -156,10 +161,17 @@ export class Link {
  * `response.text()` would then wait for five minutes. So the body gets the signal anew.
  */
 async function textOf(response: Response, signal: AbortSignal): Promise<string> {
+  const reader = response.body?.getReader();
+  const hangUp = () => void reader?.cancel().catch(() => {});
+  if (signal.aborted) {
+    hangUp();
+  }
+  signal.addEventListener("abort", hangUp);
   const pieces: Uint8Array[] = [];
-  await response.body?.pipeTo(new WritableStream({ write: (piece) => void pieces.push(piece) }), {
-    signal,
-  });
+  for (let read; (read = await reader?.read()) && !read.done;) {
+    pieces.push(read.value);
+  }
+  signal.throwIfAborted();
   return Buffer.concat(pieces).toString();
 }
 

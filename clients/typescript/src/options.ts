@@ -11,7 +11,17 @@ export interface CallOptions {
   signal?: AbortSignal | undefined;
 }
 
-export interface UpdateOptions extends CallOptions {
+export interface ReadOptions extends CallOptions {
+  /**
+   * The parts to fetch. Any other is unknown, though an update may still write it. A patch returns
+   * these in place of the changed ones, so with `[]` its receipt stays small.
+   */
+  only?: readonly string[] | undefined;
+  /** For whom the call acts. The databases' statements and the nodes' access log get it. */
+  actor?: string | undefined;
+}
+
+export interface UpdateOptions extends ReadOptions {
   /**
    * How long others wait if this process freezes or dies with the lock. From 10 to 60,000; the
    * default is 2,000. It is renewed while the function runs.
@@ -24,7 +34,7 @@ export interface UpdateOptions extends CallOptions {
   lockAfterDelivery?: readonly string[] | undefined;
 }
 
-export interface PatchOptions extends CallOptions {
+export interface PatchOptions extends ReadOptions {
   /** They are saved only if the whole patch is. With any, the patch may be `{}`. */
   events?: readonly EntityEvent[] | undefined;
   /** Refuses the patch with `PRECONDITION_FAILED` unless this is the version. 0 is a new entity. */
@@ -38,7 +48,10 @@ export interface PatchOptions extends CallOptions {
 }
 
 /** The defaults for every call, and what holds for the client as a whole. */
-export interface ClientOptions extends Omit<UpdateOptions, "signal" | "lockAfterDelivery"> {
+export interface ClientOptions extends Omit<
+  UpdateOptions,
+  "signal" | "lockAfterDelivery" | "only" | "actor"
+> {
   /** How long a node may answer nothing, not even a ping, before it is left. Default: 2,000. */
   silenceMs?: number | undefined;
   /** Further calls are refused at once with `BUSY`. Each needs a connection. Default: 10,000. */
@@ -52,6 +65,17 @@ export interface ClientOptions extends Omit<UpdateOptions, "signal" | "lockAfter
 
 /** A node lets nobody wait longer for a lock, and keeps a commit's receipt no longer. */
 export const MAX_TIMEOUT_MS = 600_000;
+
+/** `fetch` sends a byte for each character, and drops the spaces at a header's ends. */
+export function naming(actor: string | undefined): Record<string, string> {
+  const bytes = new TextEncoder().encode(actor ?? "");
+  if (bytes.length > 256 || /[\p{Cc}\p{Surrogate}]|^ | $/u.test(actor ?? "")) {
+    throw new TypeError(
+      "An actor has at most 256 bytes, no control characters, and no space at either end.",
+    );
+  }
+  return actor ? { "fencepost-actor": String.fromCharCode(...bytes) } : {};
+}
 
 export function wholeNumber(name: string, value: number, least: number, most: number): number {
   if (!Number.isInteger(value) || value < least || value > most) {

@@ -1,7 +1,7 @@
 import { isRefusal } from "./errors.js";
 import { stringify, type Json, type JsonNumber } from "./json.js";
 import { ASKING_THE_TIME, MadeUpKeys } from "./keys.js";
-import { wholeNumber, type PatchOptions } from "./options.js";
+import { naming, wholeNumber, type PatchOptions } from "./options.js";
 import { recordIn, type AnyParts } from "./record.js";
 import type { Request, Router } from "./router.js";
 import type { Scope } from "./scope.js";
@@ -46,8 +46,8 @@ export function patchRequest<Parts extends object>(
   options: PatchOptions,
 ): PatchRequest<PatchResult<Parts>> {
   const keys = new MadeUpKeys(sharedKeys);
-  const { events, ifVersion, idempotencyKey = keys.next() } = options;
-  const headers: Record<string, string> = {};
+  const { events, only, ifVersion, idempotencyKey = keys.next() } = options;
+  const headers = naming(options.actor);
   if (ifVersion !== undefined) {
     headers["if-match"] = `"${wholeNumber("ifVersion", ifVersion, 0, Number.MAX_SAFE_INTEGER)}"`;
   }
@@ -58,7 +58,7 @@ export function patchRequest<Parts extends object>(
     }
     headers["idempotency-key"] = idempotencyKey;
   }
-  const body = stringify({ parts: patch, events, allow_unknown_parts: true });
+  const body = stringify({ parts: patch, events, only, allow_unknown_parts: true });
   const hear = (answer: Record<string, unknown>) => keys.hear(answer);
   const question: Request<never> = {
     kind: "read",

@@ -29,11 +29,12 @@ interface Limits {
 
 /** The lifetime of a call, or of a piece of one. When it ends, so does all that was begun in it. */
 export class Scope {
-  readonly #controller = new AbortController();
+  readonly #listeners: (() => void)[] = [];
   readonly #children = new Set<Scope>();
   readonly #limits: Limits;
   readonly #siblings: Set<Scope> | undefined;
   #timer: NodeJS.Timeout | undefined;
+  #ending: { readonly reason: unknown } | undefined;
 
   private constructor(limits: Limits, siblings: Set<Scope> | undefined) {
     this.#limits = limits;
@@ -53,14 +54,21 @@ export class Scope {
 
   child(): Scope {
     const child = new Scope(this.#limits, this.#children);
-    if (this.signal.aborted) {
-      child.end(this.signal.reason);
+    if (this.#ending) {
+      child.end(this.#ending.reason);
     }
     return child;
   }
 
-  get signal(): AbortSignal {
-    return this.#controller.signal;
+  get hasEnded(): boolean {
+    return this.#ending !== undefined;
+  }
+
+  /** A signal costs far more than a scope, so one is made only for those who need it. */
+  newSignal(): AbortSignal {
+    const controller = new AbortController();
+    this.onEnd(() => controller.abort(this.#ending?.reason));
+    return controller.signal;
   }
 
   remainingMs(): number {
@@ -72,22 +80,23 @@ export class Scope {
     if (this.remainingMs() === 0 || Date.now() > this.#limits.wallDeadlineMs) {
       this.end(TIMED_OUT);
     }
-    return this.signal.aborted;
+    return this.hasEnded;
   }
 
   end(reason: unknown = FINISHED): void {
     clearTimeout(this.#timer);
     this.#siblings?.delete(this);
-    this.#controller.abort(reason);
+    this.#ending ??= { reason };
+    this.#listeners.splice(0).forEach((listener) => listener());
     this.#children.forEach((child) => child.end(reason));
   }
 
   /** Calls the listener when this ends, or at once if it has. */
   onEnd(listener: () => void): void {
-    if (this.signal.aborted) {
+    if (this.hasEnded) {
       listener();
     } else {
-      this.signal.addEventListener("abort", listener);
+      this.#listeners.push(listener);
     }
   }
 

@@ -107,7 +107,7 @@ async function runUnder<Parts extends object>(
       return { kind: "void" };
     }
     const run = await Promise.race([
-      runOnce(grant.record, decide, held.signal),
+      runOnce(grant.record, decide, held.newSignal()),
       new Promise<undefined>((resolve) => waiting.onEnd(() => resolve(undefined))),
     ]);
     // Once its signal is aborted, what a function gives may be a reply to that, and not to the record.
@@ -122,7 +122,8 @@ async function runOnce<Parts extends object>(
   decide: UpdateFunction<Parts>,
   signal: AbortSignal,
 ): Promise<Run> {
-  const isUnknown = (database: string) => record.unknownParts.includes(database);
+  const isUnknown = (database: string) =>
+    record.unknownParts.includes(database) && !record.hiddenParts.includes(database);
   try {
     const change: unknown = await decide(record, signal);
     if (!isPlainObject(change)) {
@@ -143,7 +144,7 @@ async function runOnce<Parts extends object>(
       ? { kind: "writes nothing" }
       : { kind: "writes", update: stringify(events.length > 0 ? { parts, events } : { parts }) };
   } catch (thrown) {
-    return thrown instanceof UnknownPartError && thrown.databases.some(isUnknown)
+    return thrown instanceof UnknownPartError && !thrown.reason && thrown.databases.some(isUnknown)
       ? { kind: "lacks part", lacked: thrown }
       : { kind: "threw", thrown };
   }

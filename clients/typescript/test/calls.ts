@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Fencepost, RefusedError } from "@fencepost/client";
+import { Fencepost, RefusedError, UnknownPartError } from "@fencepost/client";
 import { assertRefused, connect, direct, newKey } from "./support/clients.js";
 import { visit, VISIT, visitsOf } from "./support/clients.js";
 import { cluster } from "./support/cluster.js";
@@ -27,6 +27,20 @@ describe("calls", { concurrency: true }, () => {
       [record.version, record.parts()],
       [second.version, { billing: { visits: 1 } }],
     );
+  });
+
+  it("takes a part that was not asked for as unknown", async () => {
+    const key = newKey();
+    assert.deepEqual((await client.get(key, { only: [] })).only, []);
+    await client.update(key, () => ({ pharmacy: "aspirin" }), { only: [] });
+    await client.update(key, visit, { only: ["billing"] });
+
+    const record = await client.get(key, { only: ["billing"] });
+    assert.deepEqual(record.knownParts(), { billing: { visits: 1 } });
+    assert.throws(() => record.parts(), UnknownPartError);
+    await assert.rejects(client.update(key, visit, { only: ["pharmacy"] }), UnknownPartError);
+    const patched = await client.patch(key, VISIT, { only: ["pharmacy"] });
+    assert.deepEqual(patched.parts, { pharmacy: "aspirin" });
   });
 
   it("patches, on conditions, and once for a key", async () => {

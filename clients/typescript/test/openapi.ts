@@ -14,6 +14,8 @@ const patch = { parts: VISIT };
 /** A well-formed request of each kind for an entity. */
 const BODIES = {
   get: undefined,
+  list: undefined,
+  delete: undefined,
   patch,
   lock: {},
   commit: { token: 1, parts },
@@ -79,6 +81,38 @@ describe("the OpenAPI document", () => {
     for (const id of ["status", "retry", "metrics", "health", "readiness", "openapi", "console"]) {
       await expect(200, () => ask(id));
     }
+  });
+
+  it("describes listing and deleting", async () => {
+    const prefix = newKey();
+    const keys = ["a", "b", "c", "d", "gone"].map((name) => `${prefix}/${name}`);
+    const headers = { Prefer: "return=minimal" };
+    for (const key of keys) {
+      await expect(200, () =>
+        ask("patch", { key, headers, body: { parts: { ...VISIT, pharmacy: VISIT.billing } } }),
+      );
+    }
+    const key = keys.pop()!;
+    await expect(412, () => ask("delete", { key, headers: { "If-Match": '"1"' } }));
+    await expect(400, () => ask("delete", { key, headers: { "Idempotency-Key": "a" } }));
+    await expect(404, () => ask("delete", { key: newKey() }));
+    const deleted = await expect(200, () => ask("delete", { key }));
+    assert.deepEqual((await expect(200, () => ask("delete", { key }))).body, deleted.body);
+    assert.deepEqual((await expect(200, () => ask("get", { key }))).body, {
+      ...deleted.body,
+      parts: {},
+    });
+
+    const listed: string[] = [];
+    for (let after: string | null = ""; after !== null;) {
+      const query = `?prefix=${encodeURIComponent(prefix)}/&limit=3&after=${after}`;
+      const { body } = await expect(200, () => ask("list", { query }));
+      assert.ok(body.entities.length <= 3);
+      listed.push(...body.entities.map((it: { key: string }) => it.key));
+      after = body.next;
+    }
+    assert.deepEqual(listed.sort(), keys);
+    await expect(400, () => ask("list", { query: "?after=patient/1" }));
   });
 
   it("agrees with a node on which bodies are valid", async () => {
@@ -180,6 +214,8 @@ describe("the OpenAPI document", () => {
       "awaitDelivery",
       "retry",
       "get",
+      "list",
+      "delete",
     ]) {
       await expect(403, () => ask(id, { headers: { Origin: "http://elsewhere.example" } }));
       await expect(403, () => ask(id, { headers: { Host: "elsewhere.example" } }));

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, it, mock } from "node:test";
-import { UnknownOutcomeError } from "@fencepost/client";
+import { UnknownOutcomeError, UnknownPartError } from "@fencepost/client";
 import { assertRefused, connect, direct, newKey } from "./support/clients.js";
 import { visit, VISIT, visitsOf } from "./support/clients.js";
 import { cluster } from "./support/cluster.js";
@@ -41,6 +41,34 @@ const SPOILERS = {
 };
 
 describe("outcomes", { concurrency: true }, () => {
+  it("names the actor in each read, lock and write", async (t) => {
+    const named: string[] = [];
+    const proxies = await Proxies.start(t, (request) => {
+      if (/fencepost-actor: Zo[^\r]/i.test(request.head)) {
+        named.push(request.kind);
+      }
+      return request.forward();
+    });
+    const [client, key, options] = [connect(proxies.urls), newKey(), { actor: "Zoë 🏥" }];
+    await client.update(key, visit, options);
+    await client.patch(key, VISIT, options);
+    await client.get(key, options);
+
+    assert.deepEqual([...new Set(named)], ["lock", "commit", "patch", "read"]);
+    await assert.rejects(client.get(key, { actor: "a\nb" }), TypeError);
+  });
+
+  it("fails an update at once that reads a hidden part", async (t) => {
+    const hidden = { unknown_parts: ["billing"], hidden_parts: ["billing"] };
+    const body = JSON.stringify({ token: 1, lease_ms: 2_000, version: 1, parts: {}, ...hidden });
+    const grant = Buffer.from(`HTTP/1.1 200 OK\r\ncontent-length: ${body.length}\r\n\r\n${body}`);
+    const proxies = await Proxies.start(t, async (it) =>
+      it.kind === "lock" ? grant : it.forward(),
+    );
+
+    await assert.rejects(connect(proxies.urls).update(newKey(), visit), UnknownPartError);
+  });
+
   it("settles a patch whose answer is lost while shards differ in their time", async (t) => {
     const [ahead, key] = [newKey(), newKey()];
     const body = JSON.stringify({ version: 1, parts: {}, log_time_ms: 10 ** 14 });

@@ -1,4 +1,4 @@
-"""Does what docs/growing.md tells an operator to do, and notes how each command ended."""
+"""Does what docs/operating.md tells an operator to do, and notes how each command ended."""
 
 import re
 import subprocess

@@ -1,4 +1,4 @@
-"""What docs/growing.md promises beyond the rest: who must be served, and how it all ends."""
+"""What docs/operating.md promises beyond the rest: who must be served, and how it all ends."""
 
 from ..record import read_lines
 

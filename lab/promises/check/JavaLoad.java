@@ -18,6 +18,7 @@ public class JavaLoad {
 
   static class Thrown extends RuntimeException {}
 
+  static final int THIN = Integer.parseInt(System.getenv().getOrDefault("PROMISES_THIN", "1"));
   static final ObjectMapper JSON = new ObjectMapper();
   static final Options USUAL = Options.DEFAULTS.withTimeout(Duration.ofSeconds(6));
   static final AtomicLong CALLS = new AtomicLong();
@@ -374,7 +375,7 @@ public class JavaLoad {
   static void loop(Random seeds, int pause, java.util.function.Consumer<Random> step) {
     Random random = new Random(seeds.nextLong());
     daemon(() -> {
-      for (sleep(random.nextInt(pause)); running; sleep(random.nextInt(pause))) step.accept(random);
+      for (sleep(random.nextInt(pause * THIN)); running; sleep(random.nextInt(pause * THIN))) step.accept(random);
     });
   }
 

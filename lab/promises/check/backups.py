@@ -11,7 +11,7 @@ import model
 from drill import ALARM, Drill, increment, path
 from overrides import Overrides
 from repairs import Branch
-from rig import HERE, Server, clock, shell, together, wait_for
+from rig import HERE, Server, clock, need, shell, together, wait_for
 from ward import Ward, key
 
 FOLLOW = 60  # seconds by which a backup that follows may be behind
@@ -27,11 +27,13 @@ class Backups(Overrides):
         with self.rig.rules(f"ct mark {{{marks}}} tcp dport 7500-7699 counter") as counted:
             for node in branch.everyone():
                 node.start()
+            branch.listening(*branch.everyone())
             branch.rig.command("init", "--cluster-id=branch", "--nodes", branch.rig.endpoints(), "--restore", source, *["--drill"] * drill, check=True)
             if drill:
                 branch.read(key(0))
             for method, verb, body in [("PATCH", "", increment(self.written)), ("POST", "/lock", "{}")] + [("GET", "", None)] * (not drill):
-                status, answer = branch.rig.ask(branch.everyone()[0].name, path(key(0), verb), method, body, timeout=15)
+                ask = lambda: branch.rig.ask(branch.everyone()[0].name, path(key(0), verb), method, body, timeout=15)
+                status, answer = need("an answer that no election has cut short", lambda: (it := ask())[0] not in (0, 504) and it, 45)
                 self.verdict(answer.get("outcome") == "refused" and status != 404, "a drill took a write, or a restored cluster served before it was resumed", "P133" if drill else "P131", detail=[method, verb, status, answer])
             time.sleep(2)
             self.verdict("packets 0 " in counted(), "a database was called by a drill, or before a restore was resumed", "P133" if drill else "P131", detail=counted())
@@ -109,11 +111,13 @@ class Backups(Overrides):
                 self.restart(self.random.choice(self.everyone()), signal.SIGKILL)
                 time.sleep(3)
             rig.java = [rig.java_client(index) for index in range(3)]
-            command = self.begin("backup", "resume", "--yes")
-            wait_for(lambda: rig.ready(["node-1"]), 30)
-            command.kill()
-            self.restart(self.random.choice(self.everyone()), signal.SIGKILL)
-            self.order("backup", "resume", "--yes")
+            with self.cold_imports(self.everyone()):
+                command = self.begin("backup", "resume", "--yes")
+                wait_for(lambda: rig.ready(["node-1"]), 30)
+                command.kill()
+                self.restart(self.random.choice(self.everyone()), signal.SIGKILL)
+            with self.cold_imports(self.everyone()):
+                self.order("backup", "resume", "--yes")
             self.settle("P131")
             self.catch_up()
 

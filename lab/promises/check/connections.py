@@ -17,8 +17,8 @@ POOLERS_OWN = {"application_name", "client_encoding", "DateStyle", "standard_con
 
 
 class Standby(Postgres):
-    def __init__(self, rig: Rig) -> None:
-        super().__init__(rig, "standby", 7610, [])
+    def __init__(self, rig: Rig, name: str = "standby") -> None:
+        super().__init__(rig, name, 7610, [])
 
     def fill(self, data: str) -> None:
         shell(f"{self.tools}/pg_basebackup", "-D", data, "-R", "-c", "fast", "-d", "host=127.0.0.1 port=7600 user=fp application_name=spare", user="postgres", cwd="/")
@@ -90,7 +90,7 @@ class Connections(Departments):
         return {name: int(count) for name, count in (row.split("|") for row in rows.splitlines())}
 
     def fail_over(self, standby: Standby) -> None:
-        """The standby takes the primary's address, with only the commits that it had confirmed."""
+        """The standby takes the primary's address, with only the commits that had reached it."""
         primary = self.rig.postgres
         with self.outage(primary, "kill"):
             standby.start()

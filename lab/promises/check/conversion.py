@@ -11,7 +11,7 @@ from drill import Drill, increment, path
 from plans import REPLACE, SERVE, names
 from rig import Node, Process, need, together, wait_for
 
-EARLIER = {"upgrade": "37e73a2e", "long_upgrade": "cffc0f2"}  # the last release, and the one before it
+EARLIER = {"upgrade": "c5c8a0c9", "long_upgrade": "37e73a2e", "longest_upgrade": "cffc0f2"}  # the last release, and those before it
 EVENT = {"events": [{"database": model.BULK, "type": "order", "value": 1}]}
 
 
@@ -22,6 +22,11 @@ class Conversion(Drill):
 
     def before_long_upgrade(self) -> None:
         self.before_upgrade("long_upgrade")
+        self.rig.undeclared = model.REAL  # That release has no such option
+
+    def before_longest_upgrade(self) -> None:
+        self.before_upgrade("longest_upgrade")
+        self.rig.undeclared = model.REAL
 
     def start_as(self, node: Node, version: str) -> None:
         node.command = self.rig.setup[f"{version} node"] + node.command[-3:]
@@ -39,12 +44,25 @@ class Conversion(Drill):
     def plan_upgrade(self) -> None:
         """All nodes of the last release stop under load, with backlogs and a split. The power fails while they convert, and one is forgotten at first. Then each restarts."""
         self.convert()
-        for name in "pg_parts", "pg_columns", "my_parts", "my_columns":
-            self.verify(name)
+        together(*(lambda name=name: self.verify(name) for name in ("pg_parts", "pg_columns", "my_parts", "my_columns")))
 
     def plan_long_upgrade(self) -> None:
-        """Not in the default run. The same from the release before that."""
+        """The same from the release before that, which must refuse events and waits."""
+        self.too_early()
+        self.plan_upgrade()
+
+    def plan_longest_upgrade(self) -> None:
+        """Not in the default run. The same from the first release."""
+        self.too_early()
         self.convert()
+
+    def declare_anew(self) -> None:
+        """Until then the audit's triggers tie every update, whatever was declared before the upgrade."""
+        def declare(name: str) -> None:
+            said = self.order("database", "check", name).stdout
+            self.verdict("independent_entities" in said, "the check did not ask for a declaration after the upgrade", "P160", detail=[name, said])
+            self.order("database", "set", *self.describe(name, independent_entities=True))
+        together(*(lambda name=name: declare(name) for name in model.REAL))
 
     def convert_in_vain(self, node: Node) -> None:
         """The power fails while the new log is a draft, and again once only it counts. Slow syncs keep the conversion from ending first."""
@@ -73,7 +91,6 @@ class Conversion(Drill):
     def convert(self) -> None:
         rig, (first, second, last) = self.rig, self.random.sample(self.everyone(), 3)
         self.split()
-        self.too_early()
         with self.fault("all nodes stop, and are upgraded", self.everyone(), "P81", "P117"):
             with self.outage(self.random.choice([rig.postgres, rig.mariadb]), "kill"):
                 time.sleep(5)
@@ -89,6 +106,7 @@ class Conversion(Drill):
                 last.stop(signal.SIGTERM)
                 self.start_as(last, "new")
                 self.settle("P81", "P117")
+            self.declare_anew()
             self.catch_up()
         reached = lambda: (status := rig.status()) and all(node["format"] == status["format"] for node in status["nodes"])
         self.verdict(wait_for(reached, REPLACE), "the cluster did not reach the new format", "P81", detail=self.trouble())

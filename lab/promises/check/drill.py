@@ -57,6 +57,7 @@ class Drill(Plan):
     def declare(self, kind, *databases):
         for name in databases:
             self.rig.note(kind, database=name, t=clock())
+        self.rig.importing.update(databases if kind == "importing" else ())
 
     def withdraw(self, kind, *databases):
         """The cause of what was declared is gone. So must its signs be, and they may not return."""
@@ -66,6 +67,7 @@ class Drill(Plan):
                 gone = wait_for(lambda: (state := self.state(name)) and not state[sign], ALARM)
                 self.verdict(gone, "an alarm or a parked chain outlasted its cause", "P47", detail=[name, self.state(name)])
             self.rig.note("withdrawn", what=kind, database=name, t=clock() + (0 if sign else SERVE))  # a shard hears of an import's end once it serves
+        self.rig.importing.difference_update(databases if kind == "importing" else ())
 
     def state(self, database):
         return next((each for each in self.rig.status().get("databases", []) if each["name"] == database), {})

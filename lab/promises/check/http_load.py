@@ -195,7 +195,7 @@ class Callers:
         """Writes through the others, and asks the victim. Connections opened beforehand let a thawed node see requests at once."""
         pool = []
         await asyncio.gather(*(self.send(node, "GET", "/healthz", pool=pool) for _ in range(100 if after else 0)))
-        self.spawn(self.every(60, lambda turn: self.patch(keys[turn % len(keys)], self.random.choice(others), [model.LEDGER]), after + seconds))
+        self.spawn(self.every(60 / model.THIN, lambda turn: self.patch(keys[turn % len(keys)], self.random.choice(others), [model.LEDGER]), after + seconds))
         await asyncio.sleep(after)
 
         async def ask(turn):
@@ -206,7 +206,7 @@ class Callers:
                 await self.patch(key, node, [model.LEDGER], pool=pool)
             else:
                 await self.call("get", key, node, pool=pool)
-        await self.every(100, ask, seconds)
+        await self.every(100 / model.THIN, ask, seconds)
         await asyncio.sleep(7)
         for _, writer in pool:
             writer.close()
@@ -242,7 +242,7 @@ class Callers:
         await self.every(120, work)
 
     async def load(self):
-        for rate, work in (150, lambda _: self.anything()), (len(self.nodes) * len(self.keys["probe"]), self.probe), (10, self.report):
+        for rate, work in (150 / model.THIN, lambda _: self.anything()), (len(self.nodes) * len(self.keys["probe"]) / min(model.THIN, 2), self.probe), (10, self.report):
             self.spawn(self.every(rate, work))
         while line := await asyncio.get_running_loop().run_in_executor(None, sys.stdin.readline):
             order = json.loads(line)

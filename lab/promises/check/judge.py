@@ -174,9 +174,11 @@ class Judge:
             write = row["part"] and row["part"][0]
             at = entity.writes.get(write, {}).get("t", 0)
             if write and write in seen or before and row["token"] and row["token"] == before["token"]:
-                sound = self.wrong("an update took effect twice", ["P3", *real], at, database=name, row=row)
+                self.wrong("an update took effect twice", ["P3", *real], at, database=name, row=row)
+                sound = False
             elif before and row["token"] and row["token"] < before["token"]:
-                sound = self.wrong("a database applied an older token", ["P4", "P5", *real], at, database=name, row=row, before=before)
+                self.wrong("a database applied an older token", ["P4", "P5", *real], at, database=name, row=row, before=before)
+                sound = False
             seen.add(write)
         return sound
 
@@ -503,9 +505,7 @@ class Judge:
                 self.breach(verdict["rule"], verdict["promises"], verdict["t"], detail=verdict["detail"])
         self.count(["P38"], len(self.calls))
         for stop in self.events["exit"]:
-            if not any(fault.get("may_exit") and stop["node"] in fault["targets"] and fault["t0"] < stop["t"] and (stop["t"] < fault["t1"] + 5 or "P39" in fault["promises"])
-                       for fault in self.events["fault"]):
-                self.breach("a node stopped by itself", ["P38"], stop["t"], node=stop["node"], code=stop["code"])
-        for promise in "P14", "P15", "P28", "P39", "P40", "P56", "P59", "P61", "P81", "P94", "P95", "P96", "P97", "P98", "P117", "P128", "P131":
+            self.wrong("a node stopped by itself", ["P38"], stop["t"], node=stop["node"], code=stop["code"])
+        for promise in "P14", "P15", "P28", "P39", "P40", "P56", "P59", "P61", "P81", "P94", "P95", "P96", "P97", "P98", "P117", "P128", "P131", "P142":
             windows = [fault for fault in self.events["fault"] if promise in fault["promises"]]
             self.count([promise], len({id(call) for window in windows for call in self.during(window)}))

@@ -89,6 +89,15 @@ class Leaders(Drill):
         self.rig.http.order(do="bulk", keys=model.spread("bulk", model.SHARDS), nodes=list(self.rig.nodes), seconds=SEEN)
         return self.rig.rules(f"ct mark {node.gid} tcp dport {{{ports}}} meta length > 1400 drop")
 
+    def most_are_slow(self) -> None:
+        witness, *victims = self.random.sample(self.everyone(), 3)
+        with self.fault("slow syncs on two nodes", victims, "P14"), slow_syncs(*victims):
+            until = clock() + CALM
+            while time.sleep(0.5) or clock() < until:
+                slow = [node["name"] for node in self.view(witness).get("nodes", []) if node["fitness"] == "slow"]
+                self.verdict(len(slow) < 2, "most nodes counted as slow", "P157", detail=slow)
+        self.all_lead("P119")
+
     def all_are_slow(self) -> None:
         with self.fault("slow syncs on all nodes", self.everyone(), "P14"), slow_syncs(*self.everyone()):
             together(lambda: self.stay_calm(self.everyone()[0]), lambda: self.serve(self.everyone(), "P35", "P120", at_least=CALM))
@@ -100,12 +109,13 @@ class Leaders(Drill):
             self.settle()
 
     def plan_slow(self) -> None:
-        """One leader's syncs are slow, another is starved of processor time, and a third loses its large packets. Then all syncs are slow, and a leader dies."""
+        """One leader's syncs are slow, another is starved of processor time, and a third loses its large packets. Then the syncs of two are slow, then of all, and a leader dies."""
         handicaps = {"slow syncs": slow_syncs, "a starved processor": starved, "large packets are lost": self.large_packets}
         self.all_lead("P119")
         for victim, name in zip(self.everyone(), self.random.sample(sorted(handicaps), 3)):
             self.useless(victim, name, handicaps[name])
         need("the leaders are back where they belong", lambda: (shards := self.shards()) and all(each["leader"] == each["replicas"][0] for each in shards.values()))
+        self.most_are_slow()
         self.all_are_slow()
 
     def cut_from_clients(self, victim: Node) -> None:

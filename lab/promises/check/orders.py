@@ -83,7 +83,7 @@ class Orders:
         server.create(name)
         server.sql(name, schema(name))
         reads = {"statements": {**server.CALLS, **server.READS}} if name.endswith("procedures") else {}
-        self.plan.order("database", "add", *self.plan.describe(name, events=TYPES, independent_entities=True, **reads))
+        self.plan.order("database", "add", *self.plan.describe(name, events=TYPES, **reads))
         if name.endswith("parts"):
             server.audit_parts(name)
 

@@ -16,12 +16,16 @@ BEDS = 3  # for each clerk's eight patients
 class Clerks(Ward):
     """Each caller admits, moves, links and deletes its own patients, and takes only steps that are valid after its last."""
 
-    def __init__(self, plan: Drill, databases: list[str]) -> None:
-        super().__init__(plan, databases, 8 * CALLERS, "P92")
+    def __init__(self, plan: Drill, databases: list[str], *promises: str) -> None:
+        super().__init__(plan, databases, 8 * CALLERS, "P92", *promises)
         self.stays: list[dict[str, dict]] = [{} for _ in range(CALLERS)]
 
+    @staticmethod
+    def clerk(e: str) -> int:
+        return int(e.removeprefix(key(""))) % CALLERS
+
     def anything(self, e: str, dice: random.Random) -> None:
-        clerk = int(e.removeprefix(key(""))) % CALLERS
+        clerk = self.clerk(e)
         stays = self.stays[clerk]
         if any(key(number) in self.unsettled for number in range(clerk, self.size, CALLERS)):
             return
@@ -207,15 +211,17 @@ class Tables(Drill):
 
     # Keys between entities
 
-    def tie(self, name: str) -> None:
+    def tie(self, name: str, **declared: object) -> None:
+        """What is declared holds for procedures, whose keys Fencepost does not see."""
         table = "patients" if name.endswith("columns") else "latest"
         self.server(name).create(name)
         if table == "patients":
             self.sql(name, "alter table patients add bed varchar(200), add mother varchar(200)")
         self.sql(name, f"alter table {table} add constraint one_to_a_bed unique (bed), add constraint born_of foreign key (mother) references {table} (entity)")
-        self.order("database", "add", *(self.mapping(name, "bed", "mother") if table == "patients" else self.describe(name)))
+        self.order("database", "add", *(self.mapping(name, "bed", "mother") if table == "patients" else self.describe(name, independent_entities=False, **declared)))
         said = self.rig.command("database", "check", name).stdout
-        self.verdict("one_to_a_bed" in said and "born_of" in said, "database check did not name the keys between entities", "P93", detail=said)
+        reasons = ["one_to_a_bed", "born_of"] if table == "patients" else ["tying_fields" if declared else "its own statements"]
+        self.verdict(all(each in said for each in ["is ordered", *reasons]), "database check did not say why a database is ordered", "P93", "P160", detail=said)
 
     def arrives(self, ward: Ward, when: str) -> None:
         """The clerks go on meanwhile, so a chain that can never apply shows as an update that grows old."""

@@ -61,7 +61,7 @@ class Ward:
 
     def work(self, index, dice):
         while self.running:
-            time.sleep(dice.uniform(0.01, 0.2))
+            time.sleep(dice.uniform(0.01, 0.2) * model.THIN ** 0.5)
             with self.turns[index]:
                 if not self.abandoned and (mine := [number for number in self.active if number % CALLERS == index and key(number) not in self.unsettled]):
                     self.anything(key(dice.choice(mine)), dice)

@@ -19,7 +19,7 @@ from ._router import PASSING, Kind
 from ._timing import Deadline
 from ._update import Update, UpdateFunction
 from ._values import Deliveries, Delivery, EntityRecord, Event, PatchResult, UpdateResult
-from ._values import deliveries_in, record_in, write_body
+from ._values import Body, deliveries_in, record_in, write_body
 
 # A node lets nobody wait longer for a lock, and keeps a commit's receipt no longer.
 _MAX_TIMEOUT_MS = 600_000
@@ -73,6 +73,8 @@ class Fencepost:
         key: str,
         decide: UpdateFunction,
         *,
+        only: Sequence[str] | None = None,
+        actor: str | None = None,
         lock_after_delivery: Sequence[str] = (),
         lease_ms: int | None = None,
         timeout_ms: int | None = None,
@@ -82,12 +84,15 @@ class Fencepost:
         The function runs on the calling thread. It may run more than once, and at most one of its
         results is saved, so give it no other effect. What it raises comes out, and nothing is written.
 
+        :param only: the parts to fetch. Any other is unknown to the function, which may still write it
+        :param actor: for whom the call acts. The databases' statements and the access log get it
         :param lock_after_delivery: databases that must first have applied all of the entity's updates
         """
         lease = self._lease_ms if lease_ms is None else _checked_lease(lease_ms)
         path, wait_for, deadline = _path_of(key), _names(lock_after_delivery), self._deadline(timeout_ms)
+        wanted = None if only is None else _names(only)
         with self._background.call():
-            return Update(self._background, path, decide, lease, wait_for, deadline).run()
+            return Update(self._background, path, decide, lease, wait_for, wanted, _naming(actor), deadline).run()
 
     def patch(
         self,
@@ -95,17 +100,20 @@ class Fencepost:
         operations: Mapping[str, Sequence[Mapping[str, object]]],
         *,
         events: Sequence[Event] = (),
+        only: Sequence[str] | None = None,
+        actor: str | None = None,
         if_version: int | None = None,
         idempotency_key: str | Literal[False] | None = None,
         timeout_ms: int | None = None,
     ) -> PatchResult:
         """Has the leader carry out each database's operations (JSON Patch, and `increment`), all or none.
 
+        :param only: the parts to return, in place of the changed ones. With `[]` the receipt stays small
         :param if_version: the patch is refused unless this is the version. 0 is a new entity
         :param idempotency_key: makes one write of all the calls that carry it, in any process. By default
             each call makes one up. With `False` the nodes keep no receipt, and a lost answer is unknown
         """
-        headers = {}
+        headers = _naming(actor)
         if if_version is not None:
             headers["If-Match"] = f'"{_whole_number("if_version", if_version, 0, 2**63 - 1)}"'
         if idempotency_key is not None and idempotency_key is not False:
@@ -113,7 +121,8 @@ class Fencepost:
             if not re.fullmatch("[!-~]+", idempotency_key):
                 raise ValueError("An idempotency key is printable ASCII without spaces.")
             headers["Idempotency-Key"] = idempotency_key
-        body = encode({**write_body(operations, events), "allow_unknown_parts": True})
+        wanted: Body = {} if only is None else {"only": _names(only)}
+        body = encode({**write_body(operations, events), **wanted, "allow_unknown_parts": True})
         path, deadline = _path_of(key), self._deadline(timeout_ms)
         kind: Kind = "bare patch" if idempotency_key is False else "patch"
 
@@ -153,15 +162,20 @@ class Fencepost:
             if refusal.code != "TOO_OLD":
                 raise
 
-    def get(self, key: str, *, timeout_ms: int | None = None) -> EntityRecord:
+    def get(
+        self, key: str, *, only: Sequence[str] | None = None, actor: str | None = None, timeout_ms: int | None = None
+    ) -> EntityRecord:
         """The latest acknowledged record. It waits for no lock. An entity that was never written has version 0."""
-        copy, deadline = Copy("GET", f"{_path_of(key)}?allow_unknown_parts=true"), self._deadline(timeout_ms)
+        wanted = None if only is None else tuple(_names(only))
+        query = "" if wanted is None else f"&only={quote(','.join(wanted), safe=',')}"
+        copy = Copy("GET", f"{_path_of(key)}?allow_unknown_parts=true{query}", headers=_naming(actor))
+        deadline = self._deadline(timeout_ms)
         try:
             with self._background.call():
                 return self._background.run(self._router.send("read", lambda: copy, record_in, deadline))
         except RefusedError as refusal:
             if refusal.code == "NOT_FOUND":
-                return EntityRecord(0, {})
+                return EntityRecord(0, {}, only=wanted)
             raise
 
     def await_delivery(
@@ -215,6 +229,13 @@ def _names(databases: Sequence[str]) -> list[str]:
     if isinstance(databases, str):
         raise TypeError("Name the databases in a list.")
     return list(dict.fromkeys(databases))
+
+
+def _naming(actor: str | None) -> dict[str, str]:
+    # A header would lose the spaces at its ends.
+    if actor and (re.search(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]|^ | $", actor) or len(actor.encode()) > 256):
+        raise ValueError("An actor has at most 256 bytes, no control characters, and no space at either end.")
+    return {"Fencepost-Actor": actor} if actor else {}
 
 
 def _origin_of(address: str, secure: bool) -> str:

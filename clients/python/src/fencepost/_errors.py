@@ -30,11 +30,14 @@ class UnknownOutcomeError(FencepostError):
 
 
 class UnknownPartError(Exception):
-    """The part may or may not exist: its database is importing, and cannot be asked just now."""
+    """The part may or may not exist. Unless a lasting `reason` is given, its database is importing and away."""
 
-    def __init__(self, databases: Sequence[str]) -> None:
-        super().__init__(databases)
+    def __init__(self, databases: Sequence[str], reason: str | None = None) -> None:
+        super().__init__(databases, reason)
         self.databases = tuple(databases)
+        self.reason = reason
 
     def __str__(self) -> str:
+        if self.reason:
+            return self.reason
         return f"The part for {', '.join(self.databases)} is unknown until its row is imported. Try again later."

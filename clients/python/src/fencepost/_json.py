@@ -3,8 +3,10 @@
 import json
 import re
 import sys
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 from decimal import Decimal
+from operator import attrgetter
+from types import NoneType
 from typing import Any
 
 _NUMBER = re.compile(r"-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?")
@@ -33,28 +35,62 @@ class JsonNumber(Decimal):
 
 
 def decode(data: bytes) -> Any:
-    return json.loads(data, parse_float=JsonNumber, parse_int=_whole_number)
+    return json.loads(data, parse_float=_parsed_number, parse_int=_whole_number)
+
+
+def _parsed_number(text: str) -> JsonNumber:
+    """The parser has checked its form."""
+    number = Decimal.__new__(JsonNumber, text)
+    number.text = text
+    return number
 
 
 def _whole_number(text: str) -> int | JsonNumber:
-    return JsonNumber(text) if text == "-0" or len(text) > _MOST_INT_DIGITS else int(text)
+    return _parsed_number(text) if text == "-0" or len(text) > _MOST_INT_DIGITS else int(text)
 
 
 def encode(value: object) -> bytes:
     """Raises where `json.dumps` would quietly write something else, such as `"1"` for the name `1`."""
     # Python's escape for a lone surrogate is also JSON's.
-    return _text_of(value).encode("utf-8", "backslashreplace")
+    return _writer_of(type(value), _other_text)(value).encode("utf-8", "backslashreplace")
 
 
-def _text_of(value: object) -> str:
+def _array_text(items: Iterable[object]) -> str:
+    return "[" + ",".join([_writer_of(type(item), _other_text)(item) for item in items]) + "]"
+
+
+def _object_text(members: Mapping[object, object]) -> str:
+    texts = []
+    for name, value in members.items():
+        if not isinstance(name, str):
+            raise TypeError("The names in a JSON object must be strings.")
+        texts.append(f"{_quoted(name)}:{_writer_of(type(value), _other_text)(value)}")
+    return "{" + ",".join(texts) + "}"
+
+
+def _other_text(value: object) -> str:
     if isinstance(value, JsonNumber):
         return value.text
     if isinstance(value, Decimal):
         return JsonNumber(str(value)).text
     if isinstance(value, (list, tuple)):
-        return "[" + ",".join(map(_text_of, value)) + "]"
+        return _array_text(value)
     if isinstance(value, Mapping):
-        if not all(isinstance(name, str) for name in value):
-            raise TypeError("The names in a JSON object must be strings.")
-        return "{" + ",".join(f"{_text_of(name)}:{_text_of(member)}" for name, member in value.items()) + "}"
-    return json.dumps(value, ensure_ascii=False, allow_nan=False)
+        return _object_text(value)
+    return _encode_scalar(value)
+
+
+# The stubs of older type checkers lack this name.
+_quoted: Callable[[str], str] = vars(json.encoder)["encode_basestring"]
+_encode_scalar = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode
+# By their exact classes, most values are written without a call of Python code.
+_WRITERS: dict[type, Callable[[Any], str]] = {
+    str: _quoted,
+    int: repr,
+    bool: {False: "false", True: "true"}.__getitem__,
+    NoneType: lambda _: "null",
+    JsonNumber: attrgetter("text"),
+    list: _array_text,
+    dict: _object_text,
+}
+_writer_of = _WRITERS.get

@@ -28,8 +28,8 @@ class Copy:
 _PING = Copy("GET", "/readyz")
 
 
-def post(path: str, action: str, body: Body) -> Copy:
-    return Copy("POST", f"{path}/{action}", encode(body))
+def post(path: str, action: str, body: Body, headers: Mapping[str, str] | None = None) -> Copy:
+    return Copy("POST", f"{path}/{action}", encode(body), headers or {})
 
 
 @dataclass(frozen=True, repr=False)

@@ -31,6 +31,8 @@ class Update:
     decide: UpdateFunction
     lease_ms: int
     wait_for: Sequence[str]
+    only: Sequence[str] | None
+    headers: Mapping[str, str]
     deadline: Deadline
 
     def run(self) -> UpdateResult:
@@ -47,7 +49,7 @@ class Update:
             try:
                 result = self._take_turn(grant)
             except UnknownPartError as error:
-                if set(error.databases).isdisjoint(grant.record.unknown_parts):
+                if error.reason or set(error.databases).isdisjoint(grant.record.unknown_parts):
                     raise
                 lacked = error
             finally:
@@ -80,9 +82,9 @@ class Update:
             raise TypeError("The function must return a dict of parts or a Change, or {} to write nothing.")
         body = write_body(change.parts, change.events)
         databases = {*change.parts, *(event["database"] for event in body.get("events", ()))}
-        if unknown := databases.intersection(grant.record.unknown_parts):
+        if unknown := databases.intersection(grant.record.unknown_parts).difference(grant.record.hidden_parts):
             raise UnknownPartError(sorted(unknown))
-        return post(self.path, "commit", {"token": grant.token, **body}) if databases else None
+        return post(self.path, "commit", {"token": grant.token, **body}, self.headers) if databases else None
 
     def _commit(self, commit: Copy, grant: Grant) -> UpdateResult | None:
         def read(body: Body) -> UpdateResult | None:
@@ -125,9 +127,13 @@ class Update:
         terms: Body = {"lease_ms": self.lease_ms, "allow_unknown_parts": True}
         if self.wait_for:
             terms["wait_for"] = self.wait_for
-        return await self.background.router.send(
-            "lock", lambda: post(self.path, "lock", {**terms, "wait_ms": wait_ms()}), _grant_in, self.deadline
-        )
+        if self.only is not None:
+            terms["only"] = self.only
+
+        def next_copy() -> Copy:
+            return post(self.path, "lock", {**terms, "wait_ms": wait_ms()}, self.headers)
+
+        return await self.background.router.send("lock", next_copy, _grant_in, self.deadline)
 
     async def _renew_until_lost(self, grant: Grant) -> None:
         renewal = post(self.path, "renew", {"token": grant.token})

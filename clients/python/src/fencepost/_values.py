@@ -14,21 +14,32 @@ class EntityRecord:
     """What Fencepost holds for one entity. Make one yourself to test an update's function.
 
     `version` is the token of the latest update, or 0. `unknown_parts` names the databases that may
-    or may not have a part, because they are importing and away.
+    or may not have a part, because they are importing and away, or are among the `hidden_parts` that
+    this client's certificate may not read. With `only`, every part that it does not name is unknown too.
     """
 
     version: int
     known_parts: Mapping[str, Any] = field(repr=False)
     unknown_parts: Sequence[str] = ()
+    only: Sequence[str] | None = None
+    hidden_parts: Sequence[str] = ()
 
     def part(self, database: str, default: Any = None) -> Any:
         """That database's part, or the default if it has none. Raises `UnknownPartError` if nobody knows."""
+        if self.only is not None and database not in self.only:
+            raise UnknownPartError([database], f"The part for {database} is unknown, since `only` does not name it.")
+        if database in self.hidden_parts:
+            raise _hidden([database])
         if database in self.unknown_parts:
             raise UnknownPartError([database])
         return self.known_parts.get(database, default)
 
     def parts(self) -> dict[str, Any]:
         """All the parts. Raises `UnknownPartError` if any is unknown, since the rest would look complete."""
+        if self.only is not None:
+            raise UnknownPartError([], "This call asked only for some parts. Use `known_parts`.")
+        if self.hidden_parts:
+            raise _hidden(self.hidden_parts)
         if self.unknown_parts:
             raise UnknownPartError(self.unknown_parts)
         return dict(self.known_parts)
@@ -61,7 +72,7 @@ class UpdateResult:
 
 @dataclass(frozen=True)
 class PatchResult:
-    """The patch's token, and the parts that it did not merely test, as it left them."""
+    """The patch's token, and the parts that it did not merely test or those of `only`, as it left them."""
 
     version: int
     parts: Mapping[str, Any] = field(repr=False)
@@ -85,6 +96,10 @@ class Deliveries:
     deliveries: Sequence[Delivery]
 
 
+def _hidden(databases: Sequence[str]) -> UnknownPartError:
+    return UnknownPartError(databases, f"This client's certificate may not read the part for {', '.join(databases)}.")
+
+
 def write_body(parts: Mapping[str, object], events: Sequence[Event]) -> Body:
     listed = [{"database": event.database, "type": event.type, "value": event.value} for event in events]
     return {"parts": parts, "events": listed} if listed else {"parts": parts}
@@ -93,7 +108,8 @@ def write_body(parts: Mapping[str, object], events: Sequence[Event]) -> Body:
 def record_in(body: Body) -> EntityRecord | None:
     version, parts, unknown = body.get("version"), body.get("parts"), body.get("unknown_parts", [])
     if isinstance(version, int) and isinstance(parts, dict) and isinstance(unknown, list):
-        return EntityRecord(version, parts, tuple(unknown))
+        only = tuple(body["only"]) if "only" in body else None
+        return EntityRecord(version, parts, tuple(unknown), only, tuple(body.get("hidden_parts", ())))
     return None
 
 

@@ -19,7 +19,7 @@ const { FENCEPOST_CLASS_PATH: classPath, FENCEPOST_TEST_PORT: port = "0", JAVA_H
 
 /** These JVMs live for a minute or two, which is too short for what makes a node fast to pay. */
 const LIGHT =
-  "-Xms96m -Xmx512m -XX:TieredStopAtLevel=1 -XX:-UseShenandoahGC -XX:+UseSerialGC -XX:-UseTransparentHugePages";
+  "-Xms96m -Xmx512m -XX:TieredStopAtLevel=1 -XX:-UseG1GC -XX:+UseSerialGC -XX:-UseTransparentHugePages";
 const env = { ...process.env, _JAVA_OPTIONS: LIGHT };
 
 function command(args: string[]): [string, string[]] {

@@ -1,5 +1,6 @@
 package io.fencepost.cli;
 
+import io.fencepost.cli.cluster.AccessCommand;
 import io.fencepost.cli.cluster.BackupCommand;
 import io.fencepost.cli.cluster.InitCommand;
 import io.fencepost.cli.cluster.NodesCommand;
@@ -8,7 +9,9 @@ import io.fencepost.cli.cluster.StatusCommand;
 import io.fencepost.cli.database.DatabaseCommand;
 import io.fencepost.cli.database.ImportCommand;
 import io.fencepost.cli.entity.EditCommand;
+import io.fencepost.cli.entity.EraseCommand;
 import io.fencepost.cli.entity.GetCommand;
+import io.fencepost.cli.entity.HistoryCommand;
 import io.fencepost.cli.entity.PatchCommand;
 import io.fencepost.cli.lab.LabCommands;
 import io.fencepost.cli.text.TextTable;
@@ -60,13 +63,17 @@ public final class Main {
           GetCommand.class,
           PatchCommand.class,
           EditCommand.class,
+          HistoryCommand.class,
+          EraseCommand.class,
           StatusCommand.class,
           DatabaseCommand.class,
           ImportCommand.class,
           BackupCommand.class,
           NodesCommand.class,
           ShardsCommand.class,
+          AccessCommand.class,
           StoreCommand.class,
+          PrepareCommand.class,
           HelpCommand.class);
 
   static final class Version implements CommandLine.IVersionProvider {

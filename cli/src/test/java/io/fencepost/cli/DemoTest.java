@@ -2,7 +2,11 @@ package io.fencepost.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.harness.cluster.LocalCluster;
+import io.fencepost.harness.demo.Demo;
 import java.io.BufferedReader;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -18,6 +22,26 @@ class DemoTest {
         .containsSubsequence("The penicillin allergy is gone", "exactly once", "All is well")
         .doesNotContain("\033[");
     assertThat(folderIn(demo.out())).doesNotExist();
+  }
+
+  @Test
+  void aWriterWhoseGrantAnElectionVoidsLocksAgain() throws Exception {
+    StringWriter story = new StringWriter();
+    PrintWriter out =
+        new PrintWriter(story) {
+          @Override
+          public void println(String line) {
+            super.println(line);
+            if (line.endsWith("asks for the lock, and waits")) {
+              restartLeaderOf("patient/42", LocalCluster.open(folderIn(story.toString())));
+            }
+          }
+        };
+
+    boolean allIsWell = new Demo(out, false).run();
+
+    assertThat(story.toString()).containsSubsequence("has lost the lock", "All is well");
+    assertThat(allIsWell).isTrue();
   }
 
   @Test
@@ -37,6 +61,13 @@ class DemoTest {
     } finally {
       demo.destroyForcibly();
     }
+  }
+
+  private static void restartLeaderOf(String entity, LocalCluster cluster) {
+    String leader = cluster.leaderOf(entity);
+    cluster.kill(leader);
+    cluster.start(leader);
+    cluster.awaitCaughtUp();
   }
 
   private static Path folderIn(String story) {

@@ -8,12 +8,17 @@ import io.fencepost.harness.cluster.ClusterSpec;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.harness.fault.RiggedCluster;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /** One shard and one database, for the tests that tamper with disks. */
 final class DiskRig {
   private DiskRig() {}
 
   static LocalCluster start(Path folder, RiggedCluster rig) {
+    return start(folder, rig, spec -> {});
+  }
+
+  static LocalCluster start(Path folder, RiggedCluster rig, Consumer<ClusterSpec.Builder> change) {
     ClusterSpec.Builder spec =
         ClusterSpec.builder()
             .shards(1)
@@ -21,6 +26,7 @@ final class DiskRig {
             .environment(rig::environment)
             .addNodeOptions(TestCluster.QUICK_START);
     TestCluster.outlastingStalls(spec);
+    change.accept(spec);
     LocalCluster cluster = LocalCluster.start(folder, spec.build());
     rig.attach(cluster);
     return cluster;

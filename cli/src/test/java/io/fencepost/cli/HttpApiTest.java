@@ -148,7 +148,7 @@ class HttpApiTest {
   @Test
   void unknownPathsAndMethodsGetProblemDocumentsToo() {
     http.send("GET", "/v2", "").assertRefused(404, "UNKNOWN_PATH");
-    http.send("GET", "/v1/entities", "").assertRefused(404, "UNKNOWN_PATH");
+    http.send("POST", "/v1/entities", "").assertRefused(405, "METHOD_NOT_ALLOWED");
     http.post("a", "unlock", "").assertRefused(404, "UNKNOWN_PATH");
     http.send("POST", "/v1/status", "").assertRefused(405, "METHOD_NOT_ALLOWED");
     assertThat(http.get("a/lock").header("allow")).isEqualTo("POST");

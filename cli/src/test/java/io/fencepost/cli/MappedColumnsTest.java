@@ -4,6 +4,7 @@ import static io.fencepost.cli.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.client.Change;
+import io.fencepost.client.Fencepost;
 import io.fencepost.client.Patch;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
@@ -66,6 +67,7 @@ final class MappedColumnsTest {
           .containsPattern("patient/41 +different");
 
       aChangedAndANewColumnAreAdoptedWithTheParkedUpdate(server);
+      childRowsAreAdoptedGuardedAndRepaired(server);
     }
   }
 
@@ -97,6 +99,52 @@ final class MappedColumnsTest {
     assertThat(cluster.connect().get("patient/5").part("clinic").orElseThrow())
         .contains("nuts", cutShort);
     run("database", "verify", "clinic").assertSucceeded();
+  }
+
+  private void childRowsAreAdoptedGuardedAndRepaired(DatabaseServer server) throws Exception {
+    server.execute(
+        "CREATE TABLE doses (patient int, drug varchar(9), mg int, route text, PRIMARY KEY (patient, drug))",
+        "INSERT INTO doses VALUES (41, 'aspirin', 75, 'oral'), (41, 'heparin', 5, NULL)");
+    String children =
+        """
+        "children": {"/doses": {"table": "doses", "parent_column": "patient", "key_column": "drug", "fields": {"mg": "mg"}}}, "table"\
+        """;
+    String mapping = Files.readString(folder.resolve("wider.json")).replace("\"table\"", children);
+    Path file = Files.writeString(folder.resolve("children.json"), mapping);
+    CommandRun careless = run("database", "set", "clinic", "--options", file);
+    assertThat(careless.exitCode()).isOne();
+    assertThat(careless.out() + careless.err()).contains("doses.drug", "doses.mg");
+    run("database", "set", "clinic", "--options", file, "--adopt-columns", "doses")
+        .assertSucceeded();
+
+    Fencepost client = cluster.connect();
+    client.patch("patient/41", Patch.create().add("clinic", "/doses/0/by", "\"me\""));
+    Files.writeString(
+        file, mapping.replace("\"mg\": \"mg\"", "\"mg\": \"mg\", \"route\": \"route\""));
+    run("database", "set", "clinic", "--options", file, "--adopt-columns", "doses.route")
+        .assertSucceeded();
+    run("database", "verify", "clinic").assertSucceeded();
+
+    server.execute(
+        "UPDATE doses SET mg = 100 WHERE drug = 'aspirin'", "DELETE FROM doses WHERE mg = 5");
+    assertThat(run("database", "verify", "clinic").out()).containsPattern("patient/41 +different");
+    run(
+            "database",
+            "reconcile",
+            "clinic",
+            "patient/41",
+            "--keep",
+            "row",
+            "--if-version",
+            client.get("patient/41").version())
+        .assertSucceeded();
+    assertThat(client.get("patient/41").part("clinic").orElseThrow())
+        .contains("\"doses\":[{\"drug\":\"aspirin\",\"mg\":100,\"by\":\"me\",\"route\":\"oral\"}]");
+
+    run("database", "verify", "clinic").assertSucceeded();
+    server.execute("INSERT INTO doses VALUES (41, 'morphine', 9, NULL)");
+    run("database", "resync", "clinic", "--replace-changed").assertSucceeded();
+    assertThat(text(server, "SELECT group_concat(drug) FROM doses")).isEqualTo("aspirin");
   }
 
   private static String text(DatabaseServer server, String query) throws SQLException {

@@ -127,6 +127,18 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void patchTakesEventsWithoutParts() throws Exception {
+    String events =
+        "{\"events\": [{\"database\": \"records\", \"type\": \"order\", \"value\": 1}]}";
+
+    run("patch", "ordered", events).assertSucceeded();
+
+    assertThat(run("get", "ordered").assertSucceeded().out()).contains("\"parts\":{}");
+    assertThat(run("patch", "ordered", events.replace("value", "valve")).err())
+        .contains("Write the patch as");
+  }
+
+  @Test
   void lostOutputIsNoSuccessAndNoRefusal() {
     String patch =
         "{\"parts\": {\"records\": [{\"op\": \"add\", \"path\": \"/n\", \"value\": 7}]}}";

@@ -27,18 +27,27 @@ class PowerLossTest {
   @Test
   void whatWasAcknowledgedSurvivesWhenEveryNodeLosesPower(@TempDir Path folder) throws Exception {
     // A restart flushes the log so far. Nodes that lost all of it would only refuse to serve.
-    cutThePower(folder, /* restartFirst= */ true);
+    cutThePower(folder, /* restartFirst= */ true, /* valueBytes= */ 1);
   }
 
   /** A restart would also sync any file or folder that founding had left unsynced. */
   @Test
   void itSurvivesInAClusterThatHasNeverRestarted(@TempDir Path folder) throws Exception {
-    cutThePower(folder, /* restartFirst= */ false);
+    cutThePower(folder, /* restartFirst= */ false, /* valueBytes= */ 1);
   }
 
-  private static void cutThePower(Path folder, boolean restartFirst) throws Exception {
+  /** The log is cut several times, and each file of records goes to the disk in several steps. */
+  @Test
+  void itSurvivesOnceOnlySnapshotsHaveIt(@TempDir Path folder) throws Exception {
+    cutThePower(folder, /* restartFirst= */ false, /* valueBytes= */ 200_000);
+  }
+
+  private static void cutThePower(Path folder, boolean restartFirst, int valueBytes)
+      throws Exception {
+    String value = "\"" + "x".repeat(valueBytes) + "\"";
     try (RiggedCluster rig = new RiggedCluster(folder, any -> Set.of(Rigging.DISK), any -> 100);
-        LocalCluster cluster = start(folder, rig)) {
+        LocalCluster cluster =
+            start(folder, rig, spec -> spec.setting("snapshot_bytes", 1 << 20))) {
       List<String> nodes = cluster.nodes().stream().map(ClusterProcess::name).toList();
       if (restartFirst) {
         try (Fencepost client = connect(cluster)) {
@@ -51,7 +60,7 @@ class PowerLossTest {
       try (Fencepost client = connect(cluster)) {
         for (String patient : patients(50)) {
           acknowledged.put(
-              patient, client.update(patient, record -> Change.put("pharmacy", "1")).version());
+              patient, client.update(patient, record -> Change.put("pharmacy", value)).version());
         }
       }
 

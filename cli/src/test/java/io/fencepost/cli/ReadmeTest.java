@@ -8,14 +8,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The README's examples print what it shows, also with the client of an earlier version. */
+/** The manual's examples print what it shows, also with the client of an earlier version. */
 class ReadmeTest {
   private static final String TOKENS = "(\"token\"|\"version\"):[1-9]\\d*";
   private static final String EARLIER = "37e73a2e";
@@ -74,7 +73,7 @@ class ReadmeTest {
     assertThat(cluster.processes().isAlive("node-2")).isFalse();
   }
 
-  /** As the README says, it commits with the token that it was given. */
+  /** As the page says, it commits with the token that it was given. */
   private void followTheConsole() throws Exception {
     List<String> lines = block("console").lines().filter(line -> !line.isEmpty()).toList();
     String setUp = lines.get(0).substring(2);
@@ -94,15 +93,14 @@ class ReadmeTest {
         """
         try (Fencepost fencepost = Fencepost.connect("%s")) {
           String order = "1";
-          for (int attempt = 0; attempt < 2; attempt++) { %s %s }
+          for (int attempt = 0; attempt < 2; attempt++) { %s }
           long version = fencepost.get("patient/42").version();
           fencepost.awaitDelivery("patient/42", version, "billing", "pharmacy");
         }
         """
             .formatted(
                 cluster.processes().endpoints(),
-                block("docs/events.md", "java"),
-                block("docs/waiting.md", "java"));
+                String.join("", blocks("docs/applications.md", "java")));
     run(twice.replace("patient/42", "charged"), System.getProperty("java.class.path"));
 
     assertThat(updatesWithEvents("billing")).isEqualTo(2);
@@ -136,16 +134,15 @@ class ReadmeTest {
   }
 
   private String block(String language) throws IOException {
-    return block("README.md", language);
+    return blocks("docs/start.md", language).get(0);
   }
 
-  private String block(String page, String language) throws IOException {
-    Matcher block =
-        Pattern.compile("(?s)```" + language + "\n(.*?)```")
-            .matcher(Files.readString(Path.of("..", page)));
-    assertThat(block.find()).as("%s has a block of %s", page, language).isTrue();
-    return block
-        .group(1)
-        .replace("127.0.0.1:7400", cluster.processes().process("node-1").address());
+  private List<String> blocks(String page, String language) throws IOException {
+    String address = cluster.processes().process("node-1").address();
+    return Pattern.compile("(?s)```" + language + "\n(.*?)```")
+        .matcher(Files.readString(Path.of("..", page)))
+        .results()
+        .map(block -> block.group(1).replace("127.0.0.1:7400", address))
+        .toList();
   }
 }

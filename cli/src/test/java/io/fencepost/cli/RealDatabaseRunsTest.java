@@ -93,6 +93,10 @@ class RealDatabaseRunsTest {
 
   @Test
   void aLoadMachineHostsThemForGivenNodes() throws Exception {
+    Path workload = workload(2, "");
+    String withWard =
+        "\"databases\": [{\"name\": \"ward\", \"kind\": \"postgres\", \"write\": \"ward\"}, ";
+    Files.writeString(workload, Files.readString(workload).replace("\"databases\": [", withWard));
     try (PortBlock ports = PortBlock.claim(0)) {
       String address = "127.0.0.1:" + ports.base();
       Process node =
@@ -111,7 +115,7 @@ class RealDatabaseRunsTest {
         CommandRun run =
             CommandRun.of(
                 "bench",
-                workload(2, ""),
+                workload,
                 "--nodes",
                 address,
                 "--port",

@@ -44,7 +44,7 @@ class SecureClusterTest {
                 "--secure",
                 "--dir",
                 folder,
-                "--databases=lab",
+                "--databases=lab,billing",
                 "--port",
                 ports.base() + 2)
             .assertSucceeded();
@@ -69,6 +69,7 @@ class SecureClusterTest {
             .options(Options.DEFAULTS.withTimeout(PATIENCE))
             .connect()) {
       client.update("patient/1", record -> Change.put("lab", "\"positive\""));
+      new RightsTrial(folder, cluster, PATIENCE).run(client);
     }
 
     awaitOutput("positive", "operator", "store", "get", "--address", store, "--entity=patient/1");

@@ -3,6 +3,7 @@ package io.fencepost.cli;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fencepost.client.Fencepost;
@@ -131,6 +132,12 @@ public final class TestCluster
     for (ClusterProcess database : processes().databases()) {
       assertThat(audit.checkHistory(database)).isEmpty();
     }
+  }
+
+  /** Runs that command against it, in this process. It must succeed. Returns what it printed. */
+  public String command(String... arguments) {
+    String dir = "--dir=" + processes().directory();
+    return CommandRun.here((Object[]) ObjectArrays.concat(arguments, dir)).assertSucceeded().out();
   }
 
   public ClusterStatus status() {

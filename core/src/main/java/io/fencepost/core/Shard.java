@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.compare.Expectations;
+import io.fencepost.core.compare.Unanswerable;
 import io.fencepost.core.marks.LastMark;
 import io.fencepost.core.marks.Marking;
 import io.fencepost.core.port.Ports;
@@ -15,20 +16,25 @@ import io.fencepost.core.request.KeyTraces;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.Lineage;
+import io.fencepost.core.state.Remnants;
 import io.fencepost.core.state.Restored;
 import io.fencepost.core.state.Rewinds;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.core.state.ShardState.Replayed;
+import io.fencepost.protocol.AccessList;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.BeginReign;
+import io.fencepost.protocol.Blanking;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.KeysPage;
 import io.fencepost.protocol.LeaderReport;
 import io.fencepost.protocol.LineageImage;
+import io.fencepost.protocol.ListKeysRequest;
 import io.fencepost.protocol.ListParkedRequest;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.MergeCall;
@@ -43,6 +49,7 @@ import io.fencepost.protocol.Split;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +84,7 @@ public final class Shard {
   /** The newest list that this replica was told of. Only the log changes what it goes by. */
   private List<Database> databases;
 
+  private AccessList access = AccessList.getDefaultInstance();
   private long databasesVersion;
 
   private Optional<Marking> marking = Optional.empty();
@@ -143,9 +151,15 @@ public final class Shard {
    * begins a new reign whose record carries the list. Says whether that ends a reign now.
    */
   public boolean adoptDatabases(long version, List<Database> list) {
+    return adoptDatabases(version, list, access);
+  }
+
+  /** The same, with the callers' rights, which share that version. */
+  public boolean adoptDatabases(long version, List<Database> list, AccessList rights) {
     if (version > databasesVersion) {
       databasesVersion = version;
       databases = list;
+      access = rights;
     }
     return claimForNews();
   }
@@ -325,6 +339,18 @@ public final class Shard {
     }
   }
 
+  /** As far as this replica has replayed. */
+  public Remnants remnants(Map<String, Long> deletedAt) {
+    return new Remnants(state, deletedAt);
+  }
+
+  /** Logs what {@link Remnants#search} has found, if it leads. */
+  public void blank(Blanking blanking) {
+    if (reign != null) {
+      reign.blank(blanking);
+    }
+  }
+
   /** Adopts those entities' rows of a database that is importing. Exactly one callback follows. */
   public void adopt(AdoptRequest request, Consumer<AdoptResponse> done, Consumer<Failure> failed) {
     if (reign == null
@@ -366,6 +392,14 @@ public final class Shard {
   /** Empty unless it serves. */
   public Optional<Expectations> expectations() {
     return Optional.ofNullable(reign).map(Reign::expectations);
+  }
+
+  /** It throws, or fails with, {@link Unanswerable} unless it would serve a read of those keys. */
+  public CompletableFuture<KeysPage> listKeys(ListKeysRequest request) {
+    if (reign == null || reign.refusal().isPresent()) {
+      throw Unanswerable.notLeader();
+    }
+    return reign.expectations().keys(request);
   }
 
   public KeyTraces keyTraces() {
@@ -469,6 +503,9 @@ public final class Shard {
         .addAllDatabases(databases)
         .setDatabasesVersion(databasesVersion)
         .setLeastTimeMs(Restored.leastTimeMillis(databases));
+    if (databasesVersion > state.queues().version() && access.getRulesCount() > 0) {
+      begin.setAccess(access);
+    }
     if (leaderSeenNanos != null) {
       // After a stall, a leader may have been heard from long after its last entry.
       long sinceSeenMillis = (ports.nanoClock().getAsLong() - leaderSeenNanos) / 1_000_000;

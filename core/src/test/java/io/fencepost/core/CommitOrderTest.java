@@ -125,6 +125,7 @@ final class CommitOrderTest {
       assertThat(wards.holdingUpdates())
           .map(it -> it.getEntity() + " holds " + it.getHoldsList())
           .containsExactly("x holds [y]");
+      assertThat(wards.holdingUpdates().get(0).getForMs()).isGreaterThan(60_000L * minute + 50_000);
     }
     wards.table.failing.clear();
     wards.awaitAllDelivered(20_000);

@@ -15,13 +15,17 @@ import io.fencepost.core.port.Workers;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.request.Caller;
 import io.fencepost.core.request.Digest;
+import io.fencepost.protocol.AccessList;
+import io.fencepost.protocol.AccessRule;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Cancel;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.KeysPage;
 import io.fencepost.protocol.LeaderReport;
+import io.fencepost.protocol.ListKeysRequest;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueReport;
@@ -343,6 +347,14 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     settle();
   }
 
+  /** Its node has heard of those rights. */
+  void setAccess(long version, AccessRule.Builder... rules) {
+    AccessList.Builder access = AccessList.newBuilder();
+    Stream.of(rules).forEach(access::addRules);
+    shard.adoptDatabases(version, shard.databases(), access.build());
+    settle();
+  }
+
   /** From a snapshot, on a node that has heard of no list but the first. */
   void restartWithFoundingList() {
     restartFrom(image -> {});
@@ -418,6 +430,12 @@ final class LoneShard implements Log, Databases, Workers, Caller {
 
   boolean isAtRest(String database) {
     return shard.isAtRest(Database.newBuilder().setName(database).build());
+  }
+
+  KeysPage listKeys(ListKeysRequest.Builder request) {
+    CompletableFuture<KeysPage> page = shard.listKeys(request.build());
+    settle();
+    return page.join();
   }
 
   LeaderReport report() {

@@ -134,6 +134,25 @@ final class MergerTest {
   }
 
   @Test
+  void anOrderThatIsSlowButMovesIsSeldomPassed() {
+    Wards wards = calm(1, 3);
+    wards.run("before", 100);
+    wards.awaitAllDelivered(10_000);
+    wards.table.leastMillis = 300;
+    wards.table.offersOutOfTurn = 0;
+
+    for (int i = 0; i < 500; i++) {
+
+      wards.move("visitor" + i, NOWHERE);
+      wards.world.pass(10);
+    }
+
+    assertThat(wards.table.places).containsKey("visitor400");
+    // Now and then a shard's oldest update just misses a batch, and seems to be stuck.
+    assertThat(wards.table.offersOutOfTurn).isLessThan(8);
+  }
+
+  @Test
   void aShardThatIsNeverAskedLearnsOfAnOutageIfItHasUpdates() {
     Wards wards = calm(1, 4);
     wards.run("before", 100);

@@ -16,11 +16,14 @@ import io.fencepost.protocol.ReceiptsReport;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Saved;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each receipt here holds a part of 300 KB, so four of them use up the budget. */
 class ReceiptBudgetTest {
@@ -55,6 +58,42 @@ class ReceiptBudgetTest {
     shard.pass(ofSeconds(40));
     assertThat(shard.report().getReceipts().getKeyedBytes()).isZero();
     assertThat(shard.ask(keyed(4)).hasSaved()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 20, 28, 34})
+  void aFullBudgetHasRoomAgainOnceItsKeysHaveHadTheirTimeAndNotBefore(int idleSeconds) {
+    shard.pass(ofSeconds(idleSeconds));
+    for (int first = 0; first < 12; first += 4) {
+      List<Request.Builder> patches =
+          IntStream.range(first, first + 4).mapToObj(this::keyed).toList();
+      List<Saved> answers = patches.stream().map(it -> shard.ask(it).getSaved()).toList();
+      assertThat(answers).allMatch(saved -> saved.getVersion() > 0);
+
+      shard.pass(ofSeconds(29));
+      assertThat(patches.stream().map(it -> shard.ask(it).getSaved())).isEqualTo(answers);
+      assertNoRoom(shard.ask(keyed(first + 4)));
+      shard.pass(ofSeconds(6));
+      assertThat(shard.report().getReceipts().getKeyedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void keysOfManyShortPeriodsAreAllFoundAlsoAfterARestart() {
+    shard.pass(ofSeconds(12));
+    List<Saved> answers = new ArrayList<>();
+    for (int n = 0; n < 4; n++) {
+      answers.add(shard.ask(keyed(n)).getSaved());
+      shard.pass(ofSeconds(4));
+    }
+
+    shard.restartWithFoundingList();
+
+    assertThat(IntStream.range(0, 4).mapToObj(n -> shard.ask(keyed(n)).getSaved()))
+        .isEqualTo(answers);
+    shard.pass(ofSeconds(20));
+    assertThat(shard.ask(keyed(3)).getSaved()).isEqualTo(answers.get(3));
+    assertThat(shard.ask(keyed(4)).hasSaved()).as("in the room of the first").isTrue();
   }
 
   @Test

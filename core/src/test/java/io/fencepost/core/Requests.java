@@ -5,7 +5,9 @@ import io.fencepost.protocol.Await;
 import io.fencepost.protocol.Commit;
 import io.fencepost.protocol.Lock;
 import io.fencepost.protocol.Part;
+import io.fencepost.protocol.PartNames;
 import io.fencepost.protocol.Patch;
+import io.fencepost.protocol.Read;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Update;
 import java.util.List;
@@ -31,6 +33,21 @@ final class Requests {
     return Request.newBuilder()
         .setEntity(PATIENT)
         .setPatch(Patch.newBuilder().setIdempotencyKey(key).addAllParts(List.of(parts)));
+  }
+
+  static Request.Builder read() {
+    return Request.newBuilder().setEntity(PATIENT).setRead(Read.getDefaultInstance());
+  }
+
+  /** Changes the lock, patch or read, and returns it. */
+  static Request.Builder only(Request.Builder request, String... databases) {
+    PartNames only = PartNames.newBuilder().addAllDatabases(List.of(databases)).build();
+    switch (request.getOperationCase()) {
+      case LOCK -> request.getLockBuilder().setOnly(only);
+      case PATCH -> request.getPatchBuilder().setOnly(only);
+      default -> request.getReadBuilder().setOnly(only);
+    }
+    return request;
   }
 
   static Request.Builder lockAfter(String... databases) {

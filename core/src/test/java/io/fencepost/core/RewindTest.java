@@ -85,6 +85,27 @@ class RewindTest {
     assertThat(wards.table.conflicts).isZero();
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aFailOverJustAfterAPauseIsHealedUnaskedAndInTheOrderOfCommits(int seed) {
+    wards = new Wards(seed, 1 + seed % 4, 0, "jdbc:postgresql://ward/beds");
+    wards.table.timeline = 1;
+    wards.world.pass(3_000 + wards.world.random.nextInt(2_000));
+    wards.control(QueueControl.newBuilder().setPaused(true));
+    wards.world.pass(100);
+    wards.move("first", BED + 1);
+    wards.move("first", NOWHERE);
+    Runnable standby = wards.table.copy();
+    wards.control(QueueControl.newBuilder().setPaused(false));
+    wards.passUntil(5_000, () -> wards.table.places.equals(wards.places));
+
+    failOver(standby);
+    wards.move("second", BED + 1);
+
+    assertHealed();
+    assertThat(wards.table.conflicts).isZero();
+  }
+
   /** The first has lost all the witnesses, and the second only another entity's update. */
   @Test
   void aSecondFailOverInTheMiddleOfTheRewindIsHealedToo() {
@@ -248,6 +269,30 @@ class RewindTest {
 
     assertThat(awaitEnd()).containsExactly(Stage.INCOMPLETE);
     assertThat(wards.table.places).hasSize(21).doesNotContainKey("forgotten");
+    assertThat(reports()).allMatch(QueueReport::hasAlarm);
+  }
+
+  /** Lanes commit apart, so the last update of a gap may survive while earlier ones are lost. */
+  @Test
+  void aLossThatReachesPastAGapLeavesTheAlarm() {
+    wards.table.tied = false;
+    move("held");
+    Runnable restore = wards.table.copy();
+    move("before the gap");
+    wards.world.kept.full.addAll(List.of(0, 1));
+    move("forgotten");
+    move("survivor");
+    wards.world.kept.full.clear();
+    IntStream.range(0, 20).forEach(i -> move("kept/" + i));
+    wards.world.pass(3_000);
+    long survivor = wards.table.tokens.getOrDefault("survivor", 0L);
+    restore.run();
+    wards.table.tokens.put("survivor", survivor);
+
+    rewindInOneShard();
+
+    assertThat(awaitEnd()).containsExactly(Stage.INCOMPLETE);
+    assertThat(wards.table.places).containsKey("before the gap").doesNotContainKey("forgotten");
     assertThat(reports()).allMatch(QueueReport::hasAlarm);
   }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The kept updates of two nodes, each of which has one replica of every shard. */
@@ -46,8 +45,8 @@ final class SeededKept {
       }
 
       @Override
-      public void keep(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {
-        KeptEntries content = entries.get();
+      public void keep(KeptBlock block, long bytes, Trimmed trimmed) {
+        KeptEntries content = trimmed.entries();
         // As if they were large, so that a search takes many pages.
         nodes.get(node).put(block.toBuilder().setBytes(100_000).build(), content);
       }

@@ -1,5 +1,7 @@
 package io.fencepost.core;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.fencepost.core.port.Databases;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
@@ -62,12 +64,13 @@ final class TiedTable implements Databases {
   boolean readsFail;
   int conflicts;
   int offers;
+  int offersOutOfTurn;
 
   /** The patients whose updates were offered as possible repeats. */
   final Set<String> repeated = new HashSet<>();
 
   private final SeededShards world;
-  private final Map<String, Long> tokens = new HashMap<>();
+  final Map<String, Long> tokens = new HashMap<>();
   private final Map<String, Integer> counts = new HashMap<>();
   private long answeredMillis;
 
@@ -133,6 +136,10 @@ final class TiedTable implements Databases {
   @Override
   public void offer(
       Database database, List<Write> writes, Consumer<List<Answer>> done, Consumer<String> failed) {
+    if (writes.isEmpty()) {
+      world.within(3, () -> done.accept(List.of()));
+      return;
+    }
     offers++;
     writes.stream().filter(Write::getMayBeRepeat).forEach(it -> repeated.add(it.getEntity()));
     boolean inOrder = writes.get(0).getCommittedUs() != 0;
@@ -177,6 +184,7 @@ final class TiedTable implements Databases {
 
   private List<Answer> answers(List<Write> writes) {
     boolean tiedOnesWait = writes.get(0).getOutOfTurn();
+    offersOutOfTurn += tiedOnesWait ? 1 : 0;
     boolean needsOrder = tied && writes.get(0).getCouldBeOrdered() && !tiedOnesWait;
     boolean inOrder = tiedOnesWait || writes.get(0).getCommittedUs() != 0;
     boolean othersPass = writes.stream().anyMatch(it -> !failing.contains(it.getEntity()));
@@ -230,6 +238,9 @@ final class TiedTable implements Databases {
       return Verdict.GAP;
     }
     if (write.getKind() == Write.Kind.UPDATE) {
+      // Wards names the place as the actor, which a backlog, a loan or a rewind must not lose.
+      assertThat(write.getAuthor().getActor()).isEqualTo(placeIn(write));
+      assertThat(write.getTimeMs()).isPositive();
       String place = placeIn(write);
       if (tied && !mayGo(patient, place)) {
         conflicts++;

@@ -31,10 +31,16 @@ final class Wards {
   private int open;
 
   Wards(long seed, int shards, long mostSkewMicros) {
+    this(seed, shards, mostSkewMicros, "");
+  }
+
+  Wards(long seed, int shards, long mostSkewMicros, String address) {
     world = new SeededShards(seed);
     world.mostSkewMicros = mostSkewMicros;
     table = new TiedTable(world);
-    world.found(List.of(Database.newBuilder().setId(1).setName(DATABASE).build()), table);
+    world.found(
+        List.of(Database.newBuilder().setId(1).setName(DATABASE).setAddress(address).build()),
+        table);
     world.pass(20);
     while (world.leaders().size() < shards) {
       world.splitSomewhere();
@@ -161,7 +167,9 @@ final class Wards {
   private void move(String patient, String place, Runnable then) {
     String change = "[{\"op\":\"add\",\"path\":\"/at\",\"value\":\"%s\"}]".formatted(place);
     sendUntilSaved(
-        Requests.patch("key" + keys++, Requests.part(DATABASE, change)).setEntity(patient),
+        Requests.patch("key" + keys++, Requests.part(DATABASE, change))
+            .setEntity(patient)
+            .setActor(place),
         () -> {
           places.computeIfAbsent(patient, none -> new ArrayList<>()).add(place);
           then.run();

@@ -9,6 +9,7 @@ import io.fencepost.client.Grant;
 import io.fencepost.client.Options;
 import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.node.status.ClusterStatus;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -121,7 +122,8 @@ class ConsoleTest {
     BooleanSupplier shown =
         () ->
             page.text("#busiest tbody tr").matches("(?s).*patient/9 \\S+ \\S+ 1 127.0.0.1:.*")
-                && page.text("#findings").contains("Callers have been waiting for a lock");
+                && page.text("#findings").contains("Callers have been waiting for a lock")
+                && page.texts("#findings .key").contains("patient/9");
     CompletableFuture<Long> waiter;
     boolean wasShown;
     try (Grant unused =
@@ -142,16 +144,36 @@ class ConsoleTest {
     page.find("#key").sendKeys("ward/../7", Keys.ENTER);
     awaitVersions("records in step %d %d".formatted(version, version));
 
+    assertFitsAPhone("phone");
+  }
+
+  private static void assertFitsAPhone(String picture) throws IOException {
     page.narrowTo(390);
     try {
-      page.photograph("phone");
+      page.photograph(picture);
       assertThat(
-              page.run(
-                  "const it = document.querySelector('#entity .scroll'); return it.scrollWidth - it.clientWidth"))
-          .isEqualTo("0");
+              page.strings(
+                  "return [...document.querySelectorAll('.scroll')].map(it => it.scrollWidth - it.clientWidth)"))
+          .as("what lies beyond the edge of each table")
+          .containsOnly("0");
     } finally {
       page.narrowTo(0);
     }
+  }
+
+  @Test
+  void theBackupsAgeIsShown() {
+    page.find("[data-action=pause]").click();
+    page.run(
+        """
+        return (async () => {
+          const module = (name) => import(new URL(name, document.querySelector('script').src));
+          const status = await (await fetch('v1/status')).json();
+          (await module('verdict.js')).showVerdict({...status, backup_age_ms: 3 * 3600 * 1000});
+          window.said = document.querySelector('#summary').innerText;
+        })()""");
+
+    assertThat(page.run("return window.said")).endsWith("last backup 3 h 0 min ago");
   }
 
   @Test
@@ -280,6 +302,7 @@ class ConsoleTest {
     assertThat(page.run("return document.querySelectorAll('main img').length")).isEqualTo("0");
     assertThat(page.text("main")).doesNotContain("overdose");
     page.photograph("parked");
+    assertFitsAPhone("parked-phone");
     whileRowsComeAndGo()
         .untilAsserted(
             () -> {

@@ -43,6 +43,12 @@ import java.util.Set;
  *     against 9.8 to 13.6. Separate machines were not measured. It is off because a node cannot
  *     know which cores others use. Turn it on with eight cores or more, if other programs can be
  *     kept off four of them. See journal/pinning.md
+ * @param accessLog the file that gets a line for each read and write. It is off because an update
+ *     then costs two lines, of some 400 bytes in all, and nobody but the operator can say where
+ *     they may go. Turn it on where reads must be accounted for. See journal/callers.md
+ * @param healthAddress where it tells anybody whether it lives and is ready. It is off because it
+ *     is one more open port, and gains nothing that was measured. Turn it on for probes that can
+ *     show no certificate. See journal/listing.md
  */
 public record NodeConfig(
     Member member,
@@ -54,6 +60,8 @@ public record NodeConfig(
     Optional<String> clusterId,
     ConnectionPolicy policy,
     CoreSet reservedCores,
+    Optional<Path> accessLog,
+    Optional<String> healthAddress,
     Settings settings) {
 
   private static final List<String> KEYS =
@@ -73,6 +81,8 @@ public record NodeConfig(
           "password_variables",
           "allowed_hosts",
           "reserved_cores",
+          "access_log",
+          "health_address",
           "settings");
 
   /**
@@ -145,6 +155,8 @@ public record NodeConfig(
         config.optionalText("cluster_id").map(id -> Charters.checkName("The cluster_id", id)),
         policy,
         config.optionalText("reserved_cores").map(CoreSet::parse).orElse(CoreSet.NONE),
+        config.optionalText("access_log").map(it -> file.resolveSibling(it).normalize()),
+        config.optionalText("health_address").map(NodeConfig::checkedHealthAddress),
         config.overriding("settings", Settings.DEFAULTS, FLOORS));
   }
 
@@ -161,6 +173,15 @@ public record NodeConfig(
       names.add(name);
     }
     return List.copyOf(names);
+  }
+
+  private static String checkedHealthAddress(String address) {
+    if (!address.matches(".+:\\d{1,5}")
+        || HostAndPort.fromString(address).getPortOrDefault(0) == 0) {
+      throw new IllegalArgumentException(
+          "Write health_address as HOST:PORT, such as 0.0.0.0:7402.");
+    }
+    return address;
   }
 
   private static String hostOf(String address) {

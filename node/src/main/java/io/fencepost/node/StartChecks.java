@@ -3,6 +3,7 @@ package io.fencepost.node;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.fencepost.core.state.Formats;
+import io.fencepost.node.audit.AccessLog;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Identity;
@@ -13,11 +14,25 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The mistakes that stop a node before it has changed anything. */
 final class StartChecks {
   private StartChecks() {}
+
+  static AccessLog accessLogOf(NodeConfig config) {
+    try {
+      return config.accessLog().isEmpty()
+          ? AccessLog.NONE
+          : AccessLog.open(config.accessLog().get());
+    } catch (IOException unwritable) {
+      throw new StartException(
+          "Cannot write the access_log %s. Check its folder and permissions."
+              .formatted(config.accessLog().get()),
+          unwritable);
+    }
+  }
 
   static InetSocketAddress listenAddress(NodeConfig config, String address) {
     return new InetSocketAddress(config.listenHost(), HostAndPort.fromString(address).getPort());
@@ -61,17 +76,28 @@ final class StartChecks {
   static void portsAreFree(NodeConfig config) {
     portIsFree(config, "address", config.member().getAddress());
     portIsFree(config, "replication_address", config.member().getReplicationAddress());
+    healthAddress(config).ifPresent(listen -> portIsFree("health_address", listen));
+  }
+
+  static Optional<InetSocketAddress> healthAddress(NodeConfig config) {
+    return config
+        .healthAddress()
+        .map(HostAndPort::fromString)
+        .map(it -> new InetSocketAddress(it.getHost(), it.getPort()));
   }
 
   private static void portIsFree(NodeConfig config, String key, String address) {
-    InetSocketAddress listen = listenAddress(config, address);
+    portIsFree(key, listenAddress(config, address));
+  }
+
+  private static void portIsFree(String key, InetSocketAddress listen) {
     try (ServerSocket probe = new ServerSocket()) {
       probe.setReuseAddress(true);
       probe.bind(listen);
     } catch (IOException refused) {
       throw new StartException(
           "Cannot listen on %s:%d (%s). Stop what uses that port, or change \"%s\" or \"listen\" in the config file."
-              .formatted(config.listenHost(), listen.getPort(), refused.getMessage(), key),
+              .formatted(listen.getHostString(), listen.getPort(), refused.getMessage(), key),
           refused);
     }
   }

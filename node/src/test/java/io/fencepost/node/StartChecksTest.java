@@ -36,6 +36,8 @@ class StartChecksTest {
           Optional.empty(),
           ConnectionPolicy.DEFAULT,
           CoreSet.NONE,
+          Optional.empty(),
+          Optional.empty(),
           Settings.DEFAULTS);
 
   @ParameterizedTest

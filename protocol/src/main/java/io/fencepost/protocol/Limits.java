@@ -52,6 +52,11 @@ public final class Limits {
   /** As many databases as a cluster may have. */
   public static final int MAX_WAITED_FOR = 128;
 
+  public static final int MAX_ACTOR_BYTES = 256;
+
+  /** The entities of one erasure. */
+  public static final int MAX_ERASED = 1_000;
+
   private Limits() {}
 
   public static boolean isEventType(String type) {

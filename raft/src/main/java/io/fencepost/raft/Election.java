@@ -37,6 +37,10 @@ final class Election {
   }
 
   void standAside(boolean aside) {
+    if (standsAside && !aside) {
+      // The next tick starts the usual time-out in place of the long one.
+      timer.stop();
+    }
     standsAside = aside;
   }
 

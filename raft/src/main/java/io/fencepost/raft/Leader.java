@@ -254,8 +254,8 @@ final class Leader {
   }
 
   /**
-   * Serves until the successor keeps up, and then finishes what it has begun. Returns whether its
-   * time is over.
+   * Serves until the successor keeps up, and then finishes what it has begun. One that has yet to
+   * serve has begun nothing. Returns whether its time is over.
    */
   private boolean handOver(long nowNanos) {
     if (successor == null) {
@@ -269,7 +269,9 @@ final class Leader {
     }
     closing |= progress.isReady();
     long lastIndex = store.last().index();
-    if (closing && progress.matchIndex() == lastIndex && replay.index() == lastIndex) {
+    if (closing
+        && progress.matchIndex() == lastIndex
+        && (!serving || replay.index() == lastIndex)) {
       store.send(successor, new TakeOver(store.term()));
       return true;
     }

@@ -57,6 +57,10 @@ final class Replay {
         next.add(entry);
       }
     }
+    if (!next.isEmpty() && wantedIndex() <= store.commitIndex()) {
+      // If those that follow are not in memory, they are read while these are replayed.
+      store.entries.from(wantedIndex());
+    }
     return !next.isEmpty();
   }
 }

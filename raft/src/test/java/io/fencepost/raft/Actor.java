@@ -34,6 +34,7 @@ final class Actor implements RaftHost {
   long interruptions;
   boolean diskStalls;
   boolean fetchesStall;
+  boolean replayStalls;
   boolean linksAreFull;
   boolean showsLoss;
   long roundNanos;
@@ -137,7 +138,7 @@ final class Actor implements RaftHost {
       replica.marked(mark);
     }
     ReplicaStatus before = status();
-    busy |= replica.replay(100);
+    busy |= !replayStalls && replica.replay(100);
     nanosToNextTick = replica.tick(nowNanos);
     return busy
         || nanosToNextTick == 0

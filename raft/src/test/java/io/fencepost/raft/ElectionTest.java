@@ -238,6 +238,22 @@ class ElectionTest extends Scene {
   }
 
   @Test
+  void aLeaderThatHasYetToServeHandsOverWithoutReplaying() {
+    b.replayStalls = true;
+    stage.commit(a, "x");
+    a.replica.transferTo(b.id);
+    stage.pass(10);
+    assertThat(b.role()).isEqualTo(Role.LEADER);
+
+    b.replica.transferTo(c.id);
+    stage.pass(10);
+
+    assertThat(c.ledTerm).isPositive();
+    assertThat(c.replayed).endsWith("x");
+    assertThat(b.replayed).doesNotContain("x");
+  }
+
+  @Test
   void aTransferToADeadVoterIsGivenUpAndTheReignGoesOn() {
     begin(3, RaftSettings.DEFAULTS);
     long term = a.ledTerm;
@@ -261,6 +277,21 @@ class ElectionTest extends Scene {
     stage.isolate(c);
     stage.join(a, b);
     stage.pass(5_000);
+    assertThat(b.ledTerm).isPositive();
+  }
+
+  @Test
+  void aReplicaThatNoLongerStandsAsideDoesNotWaitOutItsLongTimeOut() {
+    begin(3, RaftSettings.DEFAULTS);
+    b.replica.standAside(true);
+    c.replica.standAside(true);
+    stage.isolate(a);
+    stage.pass(300);
+    assertThat(b.ledTerm).isZero();
+
+    b.replica.standAside(false);
+    stage.pass(400);
+
     assertThat(b.ledTerm).isPositive();
   }
 

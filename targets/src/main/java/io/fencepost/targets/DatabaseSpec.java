@@ -7,11 +7,16 @@ import com.google.common.annotations.VisibleForTesting;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
+import io.fencepost.protocol.ChildMapping;
 import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HistoryEvents;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.MappedColumns;
+import io.fencepost.protocol.MappedList;
 import io.fencepost.protocol.TypedJson;
+import io.fencepost.targets.jdbc.children.ChildOptions;
 import io.fencepost.targets.store.DividedStore;
 import java.io.IOException;
 import java.net.URI;
@@ -24,6 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Reads and checks how an operator describes a database. What is wrong is thrown as {@link
@@ -195,8 +201,14 @@ public final class DatabaseSpec {
 
   /** Where its rows are, in the form of {@link #fences}. Empty unless it has a column mapping. */
   public static List<String> mappedTables(Database database) {
-    String table = database.getJdbc().getColumns().getTable().toLowerCase(Locale.ROOT);
-    return table.isEmpty() ? List.of() : JdbcAddress.parse(database.getAddress()).placesOf(table);
+    ColumnMapping mapping = database.getJdbc().getColumns();
+    return Stream.concat(
+            Stream.of(mapping.getTable()),
+            MappedList.allOf(mapping).stream().map(it -> it.mapping().getTable()))
+        .filter(table -> !table.isEmpty())
+        .map(table -> table.toLowerCase(Locale.ROOT))
+        .flatMap(table -> JdbcAddress.parse(database.getAddress()).placesOf(table).stream())
+        .toList();
   }
 
   /**
@@ -212,17 +224,32 @@ public final class DatabaseSpec {
     if (mapsOtherRows(before, after)) {
       return List.of(wanted.getKeyColumn());
     }
-    return wanted.getFieldsMap().entrySet().stream()
-        .filter(column -> !old.getFieldsMap().entrySet().contains(column))
+    Map<String, String> had = MappedColumns.fieldsOf(old);
+    // A child table whose rows get other parents or keys keeps nothing of its earlier mapping.
+    for (MappedList list : MappedList.allOf(wanted)) {
+      if (old.getChildrenMap().values().stream().noneMatch(it -> hasSameRows(it, list.mapping()))) {
+        list.fields().keySet().forEach(column -> had.remove(list.nameOf(column)));
+      }
+    }
+    return MappedColumns.fieldsOf(wanted).entrySet().stream()
+        .filter(column -> !had.entrySet().contains(column))
         .map(Map.Entry::getKey)
-        .sorted()
         .toList();
+  }
+
+  private static boolean hasSameRows(ChildMapping one, ChildMapping other) {
+    String key = one.getKeyColumn();
+    return one.toBuilder().clearFields().build().equals(other.toBuilder().clearFields().build())
+        && one.getFieldsOrDefault(key, key).equals(other.getFieldsOrDefault(key, key));
   }
 
   /** Whether the mapping gets another table, key column or prefix. */
   public static boolean mapsOtherRows(Database before, Database after) {
-    ColumnMapping old = before.getJdbc().getColumns().toBuilder().clearFields().build();
-    return !old.equals(after.getJdbc().getColumns().toBuilder().clearFields().build());
+    return !rowsOf(before).equals(rowsOf(after));
+  }
+
+  private static ColumnMapping rowsOf(Database database) {
+    return database.getJdbc().getColumns().toBuilder().clearFields().clearChildren().build();
   }
 
   /** Whether it is written by its own statements, and has none that read. */
@@ -256,6 +283,12 @@ public final class DatabaseSpec {
     checkArgument(
         !options.hasPasswordEnv() || options.getPasswordEnv().matches("[A-Za-z_]\\w*"),
         "password_env takes the name of an environment variable, and not the password.");
+    checkArgument(
+        options.getReceives().isEmpty()
+            || (options.getReceives().equals(HistoryEvents.ALL)
+                && options.getWayCase() == JdbcOptions.WayCase.WAY_NOT_SET
+                && options.getEventsCount() == 0),
+        "\"receives\" can only be \"all\", in a database without columns, statements or events.");
     ColumnMapping columns = options.getColumns();
     checkArgument(
         !options.hasColumns()
@@ -263,6 +296,7 @@ public final class DatabaseSpec {
                 && !columns.getKeyColumn().isEmpty()
                 && columns.getFieldsCount() > 0),
         "\"columns\" needs a table, a key_column and at least one of fields.");
+    ChildOptions.check(columns);
     checkArgument(
         !options.hasStatements() || !options.getStatements().getWrite().isBlank(),
         "\"statements\" needs at least write.");

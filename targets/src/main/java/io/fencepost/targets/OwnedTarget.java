@@ -15,12 +15,15 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.ShardMark;
+import io.fencepost.protocol.TrailPage;
 import io.fencepost.protocol.Write;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
@@ -82,6 +85,8 @@ public final class OwnedTarget implements Target {
 
   /** By whether it is for an empty batch. Calls that need one at the same time share it. */
   private final Map<Boolean, CompletableFuture<Boolean>> claims = new HashMap<>();
+
+  private final Set<CompletableFuture<?>> looks = ConcurrentHashMap.newKeySet();
 
   private OwnedTarget(StampedTarget fence, FenceOwner owner, FenceStamp own, Executor gathering) {
     this.fence = fence;
@@ -172,6 +177,11 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public CompletableFuture<?> looksUnderWay() {
+    return CompletableFuture.allOf(looks.toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
   public CompletableFuture<Long> highestToken(long below) {
     return asOwner(() -> fence.highestToken(below));
   }
@@ -196,6 +206,16 @@ public final class OwnedTarget implements Target {
   @Override
   public CompletableFuture<List<String>> ownKeys(String after, int most) {
     return fence.ownKeys(after, most);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> landmarks(String after, int apart, int most) {
+    return fence.landmarks(after, apart, most);
+  }
+
+  @Override
+  public CompletableFuture<TrailPage> history(String entity, long afterToken) {
+    return fence.history(entity, afterToken);
   }
 
   @Override
@@ -320,8 +340,12 @@ public final class OwnedTarget implements Target {
   }
 
   private <T> CompletableFuture<T> asOnlooker(Function<RowSource, CompletableFuture<T>> call) {
-    return call.apply(fence.onlooker())
-        .exceptionallyCompose(failure -> onlookerAfter(failure).thenCompose(call));
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    looks.add(ended);
+    return completedFuture(fence.onlooker())
+        .thenCompose(call)
+        .exceptionallyCompose(failure -> onlookerAfter(failure).thenCompose(call))
+        .whenComplete((rows, failure) -> ended.complete(looks.remove(ended)));
   }
 
   private CompletableFuture<RowSource> onlookerAfter(Throwable failure) {

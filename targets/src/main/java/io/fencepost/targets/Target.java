@@ -8,6 +8,7 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.ShardMark;
+import io.fencepost.protocol.TrailPage;
 import io.fencepost.protocol.Write;
 import java.util.Collections;
 import java.util.List;
@@ -89,6 +90,11 @@ public interface Target extends RowSource, AutoCloseable {
     return this;
   }
 
+  /** Ends when the onlookers' present reads have. Those may have missed a pause. */
+  default CompletableFuture<?> looksUnderWay() {
+    return CompletableFuture.completedFuture(true);
+  }
+
   /** The highest token below that bound, or 0. It goes through all rows, so it may take long. */
   default CompletableFuture<Long> highestToken(long below) {
     return HighestToken.byPaging(this, below);
@@ -110,6 +116,19 @@ public interface Target extends RowSource, AutoCloseable {
    */
   default CompletableFuture<List<String>> ownKeys(String after, int most) {
     return CompletableFuture.completedFuture(List.of());
+  }
+
+  /**
+   * The entities that would end the next full pages of that many rows, found more cheaply than by
+   * {@link #page}. They are only hints, and a target may give none.
+   */
+  default CompletableFuture<List<String>> landmarks(String after, int apart, int most) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  /** Of a history database: that entity's next updates. */
+  default CompletableFuture<TrailPage> history(String entity, long afterToken) {
+    return CompletableFuture.failedFuture(new IllegalStateException("It keeps no history."));
   }
 
   /** Whether a mapped table has a row whose key is NULL, which no page can list. */

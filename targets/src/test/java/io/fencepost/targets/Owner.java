@@ -18,6 +18,7 @@ public final class Owner implements FenceOwner {
   public boolean onlyImported;
   public int removed;
   public int heirOf;
+  public Runnable beforeSayingIfResumed = () -> {};
   private final FenceStamp stamp;
 
   public Owner(long founding, int database) {
@@ -36,6 +37,7 @@ public final class Owner implements FenceOwner {
 
   @Override
   public boolean isResumed() {
+    beforeSayingIfResumed.run();
     return !paused;
   }
 

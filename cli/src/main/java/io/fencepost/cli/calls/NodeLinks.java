@@ -14,6 +14,7 @@ import io.fencepost.protocol.ComparisonGrpc;
 import io.fencepost.protocol.ControlRequest;
 import io.fencepost.protocol.ControlResponse;
 import io.fencepost.protocol.DatabaseCheckGrpc;
+import io.fencepost.protocol.ErasureGrpc;
 import io.fencepost.protocol.IdentifyRequest;
 import io.fencepost.protocol.Identity;
 import io.fencepost.protocol.ImportGrpc;
@@ -21,6 +22,7 @@ import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ParkingGrpc;
 import io.fencepost.protocol.PlacementGrpc;
+import io.fencepost.protocol.TrailGrpc;
 import io.fencepost.protocol.tls.Access;
 import io.fencepost.protocol.tls.GrpcTls;
 import io.fencepost.protocol.tls.Tls;
@@ -125,6 +127,20 @@ public final class NodeLinks implements AutoCloseable {
         .withDeadlineAfter(BACKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
+  /** Good for one call. */
+  public TrailGrpc.TrailBlockingStub trail(String address) {
+    return TrailGrpc.newBlockingStub(channel(address))
+        .withMaxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+        .withDeadlineAfter(COMPARISON_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Good for one call. */
+  public ErasureGrpc.ErasureBlockingStub erasure(String address) {
+    return ErasureGrpc.newBlockingStub(channel(address))
+        .withMaxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+        .withDeadlineAfter(BACKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
   private synchronized Channel channel(String address) {
     ManagedChannel channel = channels.computeIfAbsent(address, NodeLinks::open);
     // Commands pace their own tries.
@@ -184,6 +200,11 @@ public final class NodeLinks implements AutoCloseable {
   }
 
   static String forbiddenAt(String address, @Nullable String answer) {
+    for (String byRule : List.of(Access.DENIAL, Access.LIMITATION)) {
+      if (answer != null && answer.contains(byRule)) {
+        return byRule;
+      }
+    }
     if (answer != null && answer.contains(Access.REFUSAL)) {
       return "This needs an operator's certificate. Point %s at one.".formatted(Tls.VARIABLE);
     }
@@ -293,7 +314,10 @@ public final class NodeLinks implements AutoCloseable {
   /** Whether asking again, or asking another node, would end the same. */
   public static boolean isRefusal(StatusRuntimeException failed) {
     Status.Code code = failed.getStatus().getCode();
-    return code == Status.Code.FAILED_PRECONDITION || code == Status.Code.INVALID_ARGUMENT;
+    return code == Status.Code.FAILED_PRECONDITION
+        || code == Status.Code.INVALID_ARGUMENT
+        || Access.DENIAL.equals(failed.getStatus().getDescription())
+        || Access.LIMITATION.equals(failed.getStatus().getDescription());
   }
 
   public static String explain(StatusRuntimeException failure) {

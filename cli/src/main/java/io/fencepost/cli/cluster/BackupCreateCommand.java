@@ -8,8 +8,10 @@ import io.fencepost.cli.text.TextTable;
 import io.fencepost.node.backup.BackupWriter;
 import io.fencepost.protocol.BackupManifest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -32,6 +34,7 @@ import picocli.CommandLine.Option;
     footerHeading = "%nExample:%n",
     footer = "  fencepost backup create --to /backups/fencepost --follow")
 final class BackupCreateCommand implements Callable<Integer> {
+  private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
   private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(1);
 
   @Mixin private Endpoints endpoints;
@@ -70,13 +73,20 @@ final class BackupCreateCommand implements Callable<Integer> {
         everySeconds >= 1 && waitSeconds >= 0,
         "--every must be at least 1, and --wait at least 0.");
     try (BackupWriter writer = BackupWriter.open(folder, BackupCreateCommand::warnOf);
-        BackupRun run = new BackupRun(endpoints, writer, Duration.ofSeconds(waitSeconds))) {
+        BackupRun run =
+            new BackupRun(endpoints, writer, Duration.ofSeconds(waitSeconds), followedName())) {
       while (follow) {
         TimeUnit.NANOSECONDS.sleep(tryToTake(run, writer).toNanos());
       }
       take(run, writer);
     }
     return ExitCode.OK;
+  }
+
+  /** Two machines may each follow into a folder with the same path. */
+  private Optional<String> followedName() throws IOException {
+    String host = Files.exists(HOST_NAME) ? Files.readString(HOST_NAME).strip() : "localhost";
+    return Optional.of(host + ":" + folder.toRealPath()).filter(any -> follow);
   }
 
   /** Returns the time until the next is due. */

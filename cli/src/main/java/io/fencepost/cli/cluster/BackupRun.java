@@ -21,6 +21,7 @@ import io.fencepost.protocol.BackupGrpc;
 import io.fencepost.protocol.BackupManifest;
 import io.fencepost.protocol.BackupNote;
 import io.fencepost.protocol.Charter;
+import io.fencepost.protocol.FollowedBackup;
 import io.fencepost.protocol.GiveBackRequest;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.Identity;
@@ -33,6 +34,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -56,6 +58,7 @@ final class BackupRun implements AutoCloseable {
   private final StatusSource status;
   private final BackupWriter writer;
   private final Duration patience;
+  private final Optional<String> followed;
   private final NodeLinks links = new NodeLinks();
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
@@ -70,7 +73,12 @@ final class BackupRun implements AutoCloseable {
     final BackupTrouble trouble = new BackupTrouble(Ticker.systemTicker());
   }
 
-  BackupRun(Endpoints endpoints, BackupWriter writer, Duration patience) {
+  /**
+   * @param followed the folder's name for the nodes, if one backup is to follow another
+   */
+  BackupRun(
+      Endpoints endpoints, BackupWriter writer, Duration patience, Optional<String> followed) {
+    this.followed = followed;
     status = new StatusSource(endpoints);
     this.writer = writer;
     this.patience = patience;
@@ -108,7 +116,8 @@ final class BackupRun implements AutoCloseable {
             taken.beganMillis,
             last,
             taken.cover.pieces((range, copy) -> copy.toBuilder().setRange(range).build()));
-    answering(now).forEach(node -> note(node, taken.age.elapsed()));
+    long aloneMillis = followed.isPresent() && writer.holdsOnly(backup) ? taken.beganMillis : 0;
+    answering(now).forEach(node -> note(node, taken, aloneMillis));
     return backup;
   }
 
@@ -168,7 +177,9 @@ final class BackupRun implements AutoCloseable {
   }
 
   private void copy(String node, int shard, Taken taken) throws IOException {
-    LentShard lent = links.backup(node).lend(LendShardRequest.newBuilder().setShard(shard).build());
+    LendShardRequest.Builder request = LendShardRequest.newBuilder().setShard(shard);
+    newsOf(taken).ifPresent(request::setFollowed);
+    LentShard lent = links.backup(node).lend(request.build());
     HashRange range = lent.getCopy().getRange();
     ReadLentFileRequest.Builder part = ReadLentFileRequest.newBuilder().setLoan(lent.getLoan());
     try {
@@ -196,10 +207,15 @@ final class BackupRun implements AutoCloseable {
     }
   }
 
-  private void note(ClusterStatus.Node node, Duration age) {
-    tell(
-        node.address(),
-        calls -> calls.note(BackupNote.newBuilder().setAgeMs(age.toMillis()).build()));
+  private void note(ClusterStatus.Node node, Taken taken, long aloneMillis) {
+    BackupNote.Builder note = BackupNote.newBuilder().setAgeMs(taken.age.elapsed().toMillis());
+    newsOf(taken).ifPresent(news -> note.setFollowed(news.setAloneMs(aloneMillis)));
+    tell(node.address(), calls -> calls.note(note.build()));
+  }
+
+  private Optional<FollowedBackup.Builder> newsOf(Taken taken) {
+    return followed.map(
+        folder -> FollowedBackup.newBuilder().setFolder(folder).setBegunMs(taken.beganMillis));
   }
 
   private void tell(String node, Consumer<BackupGrpc.BackupBlockingStub> call) {

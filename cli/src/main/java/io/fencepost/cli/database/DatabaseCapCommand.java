@@ -2,7 +2,6 @@ package io.fencepost.cli.database;
 
 import io.fencepost.cli.calls.Endpoints;
 import io.fencepost.cli.calls.QueueControls;
-import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.QueueControl;
 import java.util.concurrent.Callable;
@@ -25,7 +24,8 @@ final class DatabaseCapCommand implements Callable<Integer> {
   @Parameters(
       index = "1",
       paramLabel = "RATE",
-      description = "Updates a second, shared by the shards. 0 lifts the cap.")
+      description =
+          "Updates a second, shared by the shards, each of which gets at least 1. 0 lifts the cap.")
   private int rate;
 
   @Override
@@ -36,14 +36,17 @@ final class DatabaseCapCommand implements Callable<Integer> {
     QueueControls.send(
         endpoints,
         name,
-        shard -> QueueControl.newBuilder().setCatchUpCap(rate == 0 ? 0 : shareOf(rate, shard)));
+        shard ->
+            QueueControl.newBuilder()
+                .setCatchUpCap(
+                    rate == 0 ? 0 : shareOf(rate, shard.range().from(), shard.range().until())));
     System.err.println(
         name + (rate == 0 ? " has no cap." : " is capped at " + rate + " a second."));
     return ExitCode.OK;
   }
 
-  private static int shareOf(int rate, ClusterStatus.Shard shard) {
-    double width = (double) (shard.range().until() - shard.range().from());
-    return (int) Math.max(1, Math.round(rate * width / KeyHash.SPACE));
+  /** Both ends are rounded, and not the width, so that the shares add up to the rate. */
+  static int shareOf(int rate, long fromHash, long untilHash) {
+    return (int) Math.max(1, rate * untilHash / KeyHash.SPACE - rate * fromHash / KeyHash.SPACE);
   }
 }

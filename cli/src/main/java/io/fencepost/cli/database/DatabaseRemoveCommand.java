@@ -14,6 +14,7 @@ import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HistoryEvents;
 import io.fencepost.protocol.PlacementChange;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,6 +55,8 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
   private static final String LOST =
       "%1$s has lost updates for good, and their list would go with it. %2$s Save and accept that with `fencepost database lost %1$s --json --accept`, or give --discard-backlog.";
   private static final String KEPT = "It was not removed, and is listed as before.";
+  private static final String ENDED =
+      "It is still listed, but its history has ended: it gets no further updates.";
 
   @Mixin private Endpoints endpoints;
   @Mixin private Question question;
@@ -103,28 +106,36 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
   /**
    * A queue that is seen empty may fill again, unless its shard already refuses updates. And
    * placement removes only that very listing, so not one that was opened again meanwhile.
+   *
+   * <p>Updates go on without a closed history database, so that one never opens again. Whatever can
+   * be found against its removal is therefore looked for first.
    */
   private Database closeAndDrain(DatabaseList list, Database database) throws InterruptedException {
+    boolean isFinal = HistoryEvents.goTo(database);
+    if (isFinal && !database.getClosed()) {
+      requireEveryPart(KEPT);
+    }
+    String outcome = isFinal ? ENDED : KEPT;
     Charter charter =
         list.record(
             PlacementChange.newBuilder().setReplaceDatabase(database.toBuilder().setClosed(true)));
     Database closed = DatabaseList.named(name, charter);
     try {
       if (!list.await(charter, Duration.ofSeconds(waitSeconds), this::isDrained)) {
-        throw refusal(new StatusSource(endpoints).fetch(), KEPT);
+        throw refusal(new StatusSource(endpoints).fetch(), outcome);
       }
-      requireEveryPart();
+      requireEveryPart(outcome);
       return closed;
     } catch (IllegalStateException refused) {
       list.record(
           PlacementChange.newBuilder()
-              .setReplaceDatabase(closed.toBuilder().setClosed(database.getClosed())));
+              .setReplaceDatabase(closed.toBuilder().setClosed(isFinal || database.getClosed())));
       throw refused;
     }
   }
 
   /** An empty queue and no alarm do not tell: it may have been restored while nobody looked. */
-  private void requireEveryPart() throws InterruptedException {
+  private void requireEveryPart(String outcome) throws InterruptedException {
     Tally tally = new Tally(0);
     List<Losses.Line> lost;
     try (ComparisonCalls calls = new ComparisonCalls(endpoints);
@@ -134,20 +145,20 @@ final class DatabaseRemoveCommand implements Callable<Integer> {
     } catch (ExecutionException failed) {
       throw new IllegalStateException(
           "%s could not be compared with the records, so it may lack updates. %s Mend it, or give --discard-backlog to lose whatever it lacks. %s"
-              .formatted(name, KEPT, Throwables.getRootCause(failed).getMessage()),
+              .formatted(name, outcome, Throwables.getRootCause(failed).getMessage()),
           failed);
     }
     if (tally.count(Standing.AHEAD) > 0) {
-      throw new IllegalStateException(AHEAD.formatted(name, KEPT));
+      throw new IllegalStateException(AHEAD.formatted(name, outcome));
     }
     if (tally.count(Standing.BEHIND, Standing.DIFFERENT, Standing.UNADOPTED) > 0) {
-      throw new IllegalStateException(LACKS.formatted(name, KEPT));
+      throw new IllegalStateException(LACKS.formatted(name, outcome));
     }
     if (tally.count(Standing.GIVEN_UP, Standing.UNCHECKED) > 0) {
-      throw new IllegalStateException(GIVEN_UP.formatted(name, KEPT));
+      throw new IllegalStateException(GIVEN_UP.formatted(name, outcome));
     }
     if (!lost.isEmpty()) {
-      throw new IllegalStateException(LOST.formatted(name, KEPT));
+      throw new IllegalStateException(LOST.formatted(name, outcome));
     }
   }
 

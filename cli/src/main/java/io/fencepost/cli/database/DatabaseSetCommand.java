@@ -8,6 +8,7 @@ import io.fencepost.client.Fencepost;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.DatabaseCheckRequest;
+import io.fencepost.protocol.MappedColumns;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.jdbc.AdoptedColumns;
@@ -15,6 +16,7 @@ import io.fencepost.targets.jdbc.RenamedColumns;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +109,8 @@ final class DatabaseSetCommand implements Callable<Integer> {
         boolean isEmpty = after.getJdbc().hasColumns() && !overwriteColumns;
         after = after.toBuilder().setMovedToEmptyTable(isEmpty).build();
       }
-      AdoptedColumns adopted = new AdoptedColumns(after.getJdbc().getColumns(), adoptColumns);
+      AdoptedColumns adopted =
+          new AdoptedColumns(after.getJdbc().getColumns(), after.getAdoptingColumnsList());
       PlacementChange.Builder wish = PlacementChange.newBuilder().setReplaceDatabase(after);
       DatabaseList.foresee(charter, wish);
       boolean connectsAnew =
@@ -147,12 +150,15 @@ final class DatabaseSetCommand implements Callable<Integer> {
   }
 
   private Database changed(Database before) throws IOException {
-    return options.appliedTo(
-        before.toBuilder()
-            .setAddress(address == null ? before.getAddress() : address)
-            .setClosed(before.getClosed() && !reopen)
-            .clearAdoptingColumns()
-            .addAllAdoptingColumns(adoptColumns));
+    Database after =
+        options.appliedTo(
+            before.toBuilder()
+                .setAddress(address == null ? before.getAddress() : address)
+                .setClosed(before.getClosed() && !reopen)
+                .clearAdoptingColumns());
+    return after.toBuilder()
+        .addAllAdoptingColumns(MappedColumns.named(after.getJdbc().getColumns(), adoptColumns))
+        .build();
   }
 
   private void adopt(DatabaseList list, AdoptedColumns columns)
@@ -179,8 +185,8 @@ final class DatabaseSetCommand implements Callable<Integer> {
     List<String> atRisk =
         new ArrayList<>(overwriteColumns ? List.of() : DatabaseSpec.newlyMapped(before, after));
     // An update would take a column that only gets another field for its own, and clear it.
-    atRisk.removeIf(
-        it -> adoptColumns.contains(it) && !before.getJdbc().getColumns().containsFields(it));
+    Set<String> mapped = MappedColumns.fieldsOf(before.getJdbc().getColumns()).keySet();
+    atRisk.removeIf(it -> after.getAdoptingColumnsList().contains(it) && !mapped.contains(it));
     return atRisk;
   }
 

@@ -4,7 +4,6 @@ import io.fencepost.cli.calls.DatabaseList;
 import io.fencepost.cli.calls.Endpoints;
 import io.fencepost.cli.calls.NodeLinks;
 import io.fencepost.cli.calls.StatusSource;
-import io.fencepost.cli.repair.Listing;
 import io.fencepost.core.base.Failures;
 import io.fencepost.node.status.ClusterStatus;
 import io.fencepost.protocol.AdoptRequest;
@@ -70,11 +69,6 @@ final class ImportCalls implements AutoCloseable {
     this.progress = progress;
   }
 
-  /** Empty only at the end. */
-  List<String> keysAfter(String after, Listing listing) throws InterruptedException {
-    return list(listing.after(after)).stream().map(HeldRow::getEntity).toList();
-  }
-
   List<UnfitRow> rowsWithoutKey() throws InterruptedException {
     return list(ListRowsRequest.newBuilder().setWithoutKey(true)).stream()
         .map(
@@ -83,7 +77,7 @@ final class ImportCalls implements AutoCloseable {
         .toList();
   }
 
-  private List<HeldRow> list(ListRowsRequest.Builder wish) throws InterruptedException {
+  List<HeldRow> list(ListRowsRequest.Builder wish) throws InterruptedException {
     ListRowsRequest request = wish.setDatabase(database).build();
     long sinceNanos = System.nanoTime();
     for (int tries = 0; ; tries++) {

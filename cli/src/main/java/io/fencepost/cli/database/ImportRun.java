@@ -4,7 +4,9 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.cli.repair.Listing;
+import io.fencepost.cli.repair.Pages;
 import io.fencepost.protocol.AdoptResponse;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.ImportBookmark;
 import io.fencepost.protocol.UnfitRow;
 import java.util.ArrayDeque;
@@ -21,7 +23,8 @@ final class ImportRun {
   /** A capped rate is spread over the second, so that updates meet no bursts. */
   private static final int PAGES_PER_SECOND_AT_LEAST = 20;
 
-  private static final int KEYS_CHECKED_AT_ONCE = 1_000;
+  /** Under a cap too, since hardly any of them has a row to be read. */
+  private static final int KEYS_CHECKED_AT_LEAST = 1_000;
 
   private record Page(List<String> keys, Future<AdoptResponse> outcome) {}
 
@@ -48,18 +51,20 @@ final class ImportRun {
     ExecutorService senders =
         Executors.newCachedThreadPool(new ThreadFactoryBuilder().setDaemon(true).build());
     try {
-      Listing first = listings.get(0);
-      List<String> keys = calls.keysAfter(bookmark.getAfter(), first);
-      for (; !keys.isEmpty(); keys = calls.keysAfter(keys.get(keys.size() - 1), first)) {
-        for (List<String> page : Lists.partition(keys, Math.min(mostPageKeys, keys.size()))) {
-          send(page, senders);
+      try (Pages pages = new Pages(listings.get(0), bookmark.getAfter(), calls::list, senders)) {
+        for (List<String> keys = nextKeys(pages); !keys.isEmpty(); keys = nextKeys(pages)) {
+          for (List<String> page : Lists.partition(keys, Math.min(mostPageKeys, keys.size()))) {
+            send(page, senders);
+          }
         }
       }
       while (!inFlight.isEmpty()) {
         finishOldest();
       }
       for (Listing listing : listings) {
-        adoptWhatWasPassedOver(listing);
+        try (Pages pages = new Pages(listing, "", calls::list, senders)) {
+          adoptWhatWasPassedOver(pages, senders);
+        }
       }
       List<UnfitRow> nameless = calls.rowsWithoutKey();
       progress.add(nameless.size(), AdoptResponse.newBuilder().addAllUnfit(nameless).build());
@@ -73,17 +78,34 @@ final class ImportRun {
    * A repair may have given a row an earlier key, or a new collation all keys another order. So
    * they are listed once more. No row is read for an entity that has its part.
    */
-  private void adoptWhatWasPassedOver(Listing listing) throws InterruptedException {
-    List<String> keys = progress.unfit() == 0 ? calls.keysAfter("", listing) : List.of();
-    for (; !keys.isEmpty(); keys = calls.keysAfter(keys.get(keys.size() - 1), listing)) {
-      for (List<String> page : Lists.partition(keys, KEYS_CHECKED_AT_ONCE)) {
-        AdoptResponse outcome = calls.adopt(page, bookmark);
-        int found = outcome.getAdopted() + outcome.getUnfitCount();
-        progress.add(found, outcome);
-        if (found > 0) {
-          rate.acquire(found);
+  private void adoptWhatWasPassedOver(Pages pages, ExecutorService senders)
+      throws InterruptedException, ExecutionException {
+    ArrayDeque<Future<AdoptResponse>> checks = new ArrayDeque<>();
+    List<String> keys = progress.unfit() == 0 ? nextKeys(pages) : List.of();
+    for (; !keys.isEmpty(); keys = nextKeys(pages)) {
+      int most = Math.min(keys.size(), Math.max(mostPageKeys, KEYS_CHECKED_AT_LEAST));
+      for (List<String> page : Lists.partition(keys, most)) {
+        if (checks.size() == PAGES_IN_FLIGHT) {
+          countFound(checks.removeFirst().get());
         }
+        checks.add(senders.submit(() -> calls.adopt(page, bookmark)));
       }
+    }
+    for (Future<AdoptResponse> check : checks) {
+      countFound(check.get());
+    }
+  }
+
+  private static List<String> nextKeys(Pages pages)
+      throws InterruptedException, ExecutionException {
+    return pages.next().stream().map(HeldRow::getEntity).toList();
+  }
+
+  private void countFound(AdoptResponse outcome) {
+    int found = outcome.getAdopted() + outcome.getUnfitCount();
+    progress.add(found, outcome);
+    if (found > 0) {
+      rate.acquire(found);
     }
   }
 

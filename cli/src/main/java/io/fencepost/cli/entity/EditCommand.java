@@ -42,6 +42,7 @@ public final class EditCommand implements Callable<Integer> {
   private static final int MAX_OUTPUT_BYTES = 8 * Limits.MAX_RECORD_BYTES;
 
   @Mixin private ClientOptions client;
+  @Mixin private CallOptions call;
   @Mixin private UnknownPartsOption unknownParts;
 
   @Parameters(index = "0", paramLabel = "ENTITY", description = "The entity's key.")
@@ -57,7 +58,7 @@ public final class EditCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Fencepost fencepost = client.connect();
-        Grant grant = fencepost.lock(entity, client.options())) {
+        Grant grant = fencepost.lock(entity, call.addTo(client.options()))) {
       EntityRecord record = unknownParts.checked(grant.record());
       Result result = grant.commit(RecordJson.changeBetween(record, runCommand(grant)));
       if (!result.changed()) {

@@ -13,6 +13,7 @@ import picocli.CommandLine.Parameters;
     footer = "  fencepost get patient/42")
 public final class GetCommand implements Runnable {
   @Mixin private ClientOptions client;
+  @Mixin private CallOptions call;
   @Mixin private UnknownPartsOption unknownParts;
 
   @Parameters(paramLabel = "ENTITY", description = "The entity's key.")
@@ -21,8 +22,9 @@ public final class GetCommand implements Runnable {
   @Override
   public void run() {
     try (Fencepost fencepost = client.connect()) {
-      EntityRecord record = unknownParts.checked(fencepost.get(entity, client.options()));
-      if (record.version() == 0 && record.unknownParts().isEmpty()) {
+      EntityRecord record =
+          unknownParts.checked(fencepost.get(entity, call.addTo(client.options())));
+      if (record.version() == 0 && record.importingParts().isEmpty()) {
         throw new IllegalArgumentException(entity + " was never written.");
       }
       System.out.writeBytes(RecordJson.line(record));

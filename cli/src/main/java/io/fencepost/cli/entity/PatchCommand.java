@@ -35,7 +35,11 @@ import picocli.CommandLine.Parameters;
       "    '{\"parts\": {\"billing\": [{\"op\":\"increment\", \"path\":\"/visits\", \"value\":1}]}}'"
     })
 public final class PatchCommand implements Callable<Integer> {
+  private static final String FORM =
+      "{\"parts\": {DATABASE: [OPERATION, ...]}, \"events\": [{\"database\", \"type\", \"value\"}, ...]}, where either may be left out";
+
   @Mixin private ClientOptions client;
+  @Mixin private CallOptions call;
 
   @Parameters(index = "0", paramLabel = "ENTITY", description = "The entity's key.")
   private String entity;
@@ -45,7 +49,7 @@ public final class PatchCommand implements Callable<Integer> {
       arity = "0..1",
       paramLabel = "JSON",
       defaultValue = "-",
-      description = "{\"parts\": {DATABASE: [OPERATION, ...]}}. Default: read from stdin.")
+      description = FORM + ". Default: read from stdin.")
   private String body;
 
   @Option(
@@ -70,7 +74,8 @@ public final class PatchCommand implements Callable<Integer> {
       patch = patch.idempotencyKey(idempotencyKey);
     }
     try (Fencepost fencepost = client.connect()) {
-      System.out.writeBytes(RecordJson.line(fencepost.patch(entity, client.options(), patch)));
+      System.out.writeBytes(
+          RecordJson.line(fencepost.patch(entity, call.addTo(client.options()), patch)));
     }
     return ExitCode.OK;
   }
@@ -80,16 +85,32 @@ public final class PatchCommand implements Callable<Integer> {
         body.equals("-") ? System.in.readAllBytes() : body.getBytes(StandardCharsets.UTF_8);
     JsonNode document = RecordJson.parse(json, "The patch");
     JsonNode parts = document.path("parts");
-    if (document.size() != 1
-        || !parts.isObject()
-        || !parts.valueStream().allMatch(JsonNode::isArray)) {
-      throw new IllegalArgumentException(
-          "Write the patch as {\"parts\": {DATABASE: [OPERATION, ...]}}.");
+    JsonNode events = document.path("events");
+    int fields = (parts.isObject() ? 1 : 0) + (events.isArray() ? 1 : 0);
+    if (fields == 0
+        || document.size() != fields
+        || !parts.valueStream().allMatch(JsonNode::isArray)
+        || !events.valueStream().allMatch(PatchCommand::isEvent)) {
+      throw new IllegalArgumentException("Write the patch as " + FORM + ".");
     }
     Patch patch = Patch.create();
     for (Map.Entry<String, JsonNode> part : parts.properties()) {
       patch = patch.operations(part.getKey(), RecordJson.textOf(part.getValue()));
     }
+    for (JsonNode event : events) {
+      patch =
+          patch.event(
+              event.get("database").asText(),
+              event.get("type").asText(),
+              RecordJson.textOf(event.get("value")));
+    }
     return patch;
+  }
+
+  private static boolean isEvent(JsonNode event) {
+    return event.size() == 3
+        && event.path("database").isTextual()
+        && event.path("type").isTextual()
+        && event.has("value");
   }
 }

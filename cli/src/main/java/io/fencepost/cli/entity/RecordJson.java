@@ -28,8 +28,12 @@ public final class RecordJson {
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("version", record.version());
     ObjectNode parts = json.putObject("parts");
     record.knownParts().forEach((name, part) -> parts.putRawValue(name, onOneLine(part)));
+    record.only().ifPresent(only -> only.forEach(json.putArray("only")::add));
     if (!record.unknownParts().isEmpty()) {
       record.unknownParts().forEach(json.putArray("unknown_parts")::add);
+    }
+    if (!record.hiddenParts().isEmpty()) {
+      record.hiddenParts().forEach(json.putArray("hidden_parts")::add);
     }
     return json;
   }

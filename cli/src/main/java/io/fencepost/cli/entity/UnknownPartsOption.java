@@ -16,10 +16,10 @@ final class UnknownPartsOption {
   private boolean allowed;
 
   EntityRecord checked(EntityRecord record) {
-    if (!allowed && !record.unknownParts().isEmpty()) {
+    if (!allowed && !record.importingParts().isEmpty()) {
       throw new IllegalStateException(
           "BUSY: The entity's row could not be imported from %s. Try again later, or give --allow-unknown-parts."
-              .formatted(String.join(" and ", record.unknownParts())));
+              .formatted(String.join(" and ", record.importingParts())));
     }
     return record;
   }

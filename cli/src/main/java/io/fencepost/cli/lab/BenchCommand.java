@@ -276,9 +276,14 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private void checkFits(Workload workload) {
-    if (workload.shapesItsCluster() && (peer != null || machines.givenNodes().isPresent())) {
+    if (workload.shapesItsCluster(machines.addresses().size())
+        && (peer != null || machines.givenNodes().isPresent())) {
       throw misuse(
-          "nodes, node_cores, round_trip_ms and write are for a cluster that bench starts on this machine");
+          "nodes, node_cores and round_trip_ms are for a cluster that bench starts on this machine");
+    }
+    if (peer != null
+        && workload.databases().stream().anyMatch(it -> it.writing() != Workload.Writing.PARTS)) {
+      throw misuse("a peer takes no write");
     }
     if (peer != null && workload.traffic().stream().anyMatch(it -> it.events().max() > 0)) {
       throw misuse("a peer takes no events");

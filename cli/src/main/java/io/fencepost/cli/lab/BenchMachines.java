@@ -10,6 +10,7 @@ import io.fencepost.harness.crew.Offer;
 import io.fencepost.harness.crew.OwnMachine;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -133,11 +134,12 @@ final class BenchMachines implements GivenNodes.Admin {
   }
 
   @Override
-  public void found(Map<String, String> databases) {
+  public void found(Map<String, String> databases, Map<String, Path> options) {
     List<String> arguments = new ArrayList<>(List.of("init", "--nodes=" + String.join(",", nodes)));
     // With an id of its own, the founding is refused by nodes that an earlier run has used.
     arguments.add("--cluster-id=bench-" + UUID.randomUUID());
     databases.forEach((name, address) -> arguments.add("--databases=" + name + "=" + address));
+    options.forEach((name, file) -> arguments.add("--options=" + name + "=" + file));
     if (Main.commandLine().execute(arguments.toArray(String[]::new)) != CommandLine.ExitCode.OK) {
       throw new IllegalStateException("each run needs nodes that start on empty data folders");
     }
@@ -150,7 +152,7 @@ final class BenchMachines implements GivenNodes.Admin {
     }
   }
 
-  private List<String> addresses() {
+  List<String> addresses() {
     return nodes.isEmpty() ? endpoints : nodes;
   }
 }

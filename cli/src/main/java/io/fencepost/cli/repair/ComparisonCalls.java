@@ -20,8 +20,12 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Takes calls to whichever node leads a key hash, through elections and splits. Thread-safe. */
@@ -29,7 +33,11 @@ public final class ComparisonCalls implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final long PAUSE_MILLIS = 200;
 
+  /** A node refuses any more. */
+  static final int CALLS_OF_A_NODE = 4;
+
   private final NodeLinks links = new NodeLinks();
+  private final Map<String, Semaphore> placesByAddress = new ConcurrentHashMap<>();
   private final StatusSource source;
   private volatile ClusterStatus status;
 
@@ -59,6 +67,19 @@ public final class ComparisonCalls implements AutoCloseable {
   /** Good for one call, inside {@link #persist}. */
   ComparisonBlockingStub leaderOf(long keyHash) {
     return links.comparison(addressOfLeader(keyHash));
+  }
+
+  /** As {@link #leaderOf}, for callers on several threads. Each waits until that node has room. */
+  <T> T inTurnAt(long keyHash, Function<ComparisonBlockingStub, T> call) {
+    String address = addressOfLeader(keyHash);
+    Semaphore places =
+        placesByAddress.computeIfAbsent(address, it -> new Semaphore(CALLS_OF_A_NODE, true));
+    places.acquireUninterruptibly();
+    try {
+      return call.apply(links.comparison(address));
+    } finally {
+      places.release();
+    }
   }
 
   /** Inside {@link #persist}. Any node would do, and a leader is known to be up. */

@@ -21,6 +21,10 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -28,9 +32,11 @@ import java.util.stream.Collectors;
  * place is a key hash or a key, which means the same under any leader and after any split.
  */
 public final class Sweep implements AutoCloseable {
-  /** Each takes an equal piece of the hash space. No more than one node serves at once. */
-  private static final int LANES = 4;
+  /** More would only crowd the database. */
+  private static final int MOST_LANES = 12;
 
+  private static final int PAGES_OF_ROWS_IN_FLIGHT = 3;
+  private static final long PROGRESS_MILLIS = 200;
   private static final int RECORDS_PER_PAGE = 1_000;
 
   /** A capped sweep spreads its work over about this many pages a second. */
@@ -39,7 +45,9 @@ public final class Sweep implements AutoCloseable {
   private final ComparisonCalls calls;
   private final String database;
   private final RateLimiter rate;
-  private final ExecutorService threads = Executors.newFixedThreadPool(LANES);
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final AtomicLong rowsListed = new AtomicLong();
+  private volatile Consumer<String> rowsTroubled = why -> {};
 
   /**
    * @param mostPerSecond entities, or 0 for no cap
@@ -53,49 +61,88 @@ public final class Sweep implements AutoCloseable {
   /** Takes a request that says only what to restore. */
   public void records(CompareRequest wish, Tally tally)
       throws InterruptedException, ExecutionException {
+    int count = lanesFor(wish);
     CompletionService<Tally> lanes = new ExecutorCompletionService<>(threads);
     try (ProgressBar bar = new ProgressBar(wish.getRestore() ? "Restoring" : "Comparing")) {
-      for (long lane = 0; lane < LANES; lane++) {
+      for (long lane = 0; lane < count; lane++) {
         CompareRequest.Builder request =
             wish.toBuilder()
                 .setDatabase(database)
-                .setFrom(RecordCursor.newBuilder().setHash(KeyHash.SPACE * lane / LANES))
-                .setUntilHash(KeyHash.SPACE * (lane + 1) / LANES);
+                .setFrom(RecordCursor.newBuilder().setHash(KeyHash.SPACE * lane / count))
+                .setUntilHash(KeyHash.SPACE * (lane + 1) / count);
         lanes.submit(() -> compare(request, tally, bar));
       }
-      for (int lane = 0; lane < LANES; lane++) {
+      for (int lane = 0; lane < count; lane++) {
         lanes.take().get();
       }
       bar.finish();
     }
   }
 
-  /** The database lists its rows in one sequence, and their shards look at them meanwhile. */
+  /**
+   * Each takes an equal piece of the hash space. Those that write would meet each other's locks.
+   */
+  private int lanesFor(CompareRequest wish) {
+    int nodes = wish.getRestore() ? 1 : calls.status().nodes().size();
+    return Math.min(MOST_LANES, nodes * ComparisonCalls.CALLS_OF_A_NODE);
+  }
+
   void rows(boolean asOnlooker, Tally tally) throws InterruptedException, ExecutionException {
-    for (Listing listing : calls.listingsOf(database)) {
-      rows(listing, asOnlooker, tally);
+    await(beginRows(asOnlooker, tally), tally);
+  }
+
+  /** The database lists its rows in one sequence, which may run beside {@link #records}. */
+  Future<Tally> beginRows(boolean asOnlooker, Tally tally) {
+    List<Listing> listings = calls.listingsOf(database);
+    return threads.submit(
+        () -> {
+          for (Listing listing : listings) {
+            rows(listing, asOnlooker, tally);
+          }
+          return tally;
+        });
+  }
+
+  /** Shows the progress of {@link #beginRows}, by the records that the tally has. */
+  void await(Future<Tally> rows, Tally tally) throws InterruptedException, ExecutionException {
+    double expectedRows = Math.max(1, tally.total());
+    try (ProgressBar bar = new ProgressBar("Rows")) {
+      rowsTroubled = bar::waitingFor;
+      for (boolean isDone = false; !isDone; ) {
+        isDone = endsSoon(rows);
+        long more = rowsListed.getAndSet(0);
+        bar.advance(more / expectedRows, more);
+      }
+      bar.finish();
     }
   }
 
+  private static boolean endsSoon(Future<?> work) throws InterruptedException, ExecutionException {
+    try {
+      work.get(PROGRESS_MILLIS, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException stillRunning) {
+      return false;
+    }
+  }
+
+  /** The shards look at each page while the next is listed. */
   private void rows(Listing listing, boolean asOnlooker, Tally tally)
       throws InterruptedException, ExecutionException {
-    double expectedRows = Math.max(1, tally.total());
     Queue<Future<Tally>> looking = new ArrayDeque<>();
-    try (ProgressBar bar = new ProgressBar("Rows")) {
-      for (List<HeldRow> rows = list(listing.after(""), asOnlooker, bar); !rows.isEmpty(); ) {
+    try (Pages pages = new Pages(listing, "", request -> list(request, asOnlooker), threads)) {
+      for (List<HeldRow> rows = pages.next(); !rows.isEmpty(); rows = pages.next()) {
         List<HeldRow> page = rows;
-        looking.add(threads.submit(() -> findUnknown(listing.onlyHere(page), tally, bar)));
-        if (looking.size() == LANES - 1) {
+        looking.add(threads.submit(() -> findUnknown(listing.onlyHere(page), tally)));
+        if (looking.size() == PAGES_OF_ROWS_IN_FLIGHT) {
           looking.remove().get();
         }
-        bar.advance(page.size() / expectedRows, page.size());
+        rowsListed.addAndGet(page.size());
         rate.acquire(page.size());
-        rows = list(listing.after(page.get(page.size() - 1).getEntity()), asOnlooker, bar);
       }
-      for (Future<Tally> last : looking) {
-        last.get();
-      }
-      bar.finish();
+    }
+    for (Future<Tally> last : looking) {
+      last.get();
     }
   }
 
@@ -113,7 +160,9 @@ public final class Sweep implements AutoCloseable {
       long hash = request.getFrom().getHash();
       ComparedPage page =
           calls.persist(
-              () -> calls.leaderOf(hash).compare(request.setMostRecords(size.get()).build()),
+              () ->
+                  calls.inTurnAt(
+                      hash, it -> it.compare(request.setMostRecords(size.get()).build())),
               why -> {
                 size.shrink();
                 bar.waitingFor(why);
@@ -127,15 +176,15 @@ public final class Sweep implements AutoCloseable {
     return tally;
   }
 
-  private List<HeldRow> list(ListRowsRequest.Builder request, boolean asOnlooker, ProgressBar bar)
+  private List<HeldRow> list(ListRowsRequest.Builder request, boolean asOnlooker)
       throws InterruptedException {
     return calls.persist(
-        () -> calls.rowsAfter(request.setAsOnlooker(asOnlooker), database), bar::waitingFor);
+        () -> calls.rowsAfter(request.setAsOnlooker(asOnlooker), database),
+        why -> rowsTroubled.accept(why));
   }
 
-  private Tally findUnknown(List<HeldRow> rows, Tally tally, ProgressBar bar)
-      throws InterruptedException {
-    for (HeldRow row : calls.persist(() -> askShards(rows), bar::waitingFor)) {
+  private Tally findUnknown(List<HeldRow> rows, Tally tally) throws InterruptedException {
+    for (HeldRow row : calls.persist(() -> askShards(rows), why -> rowsTroubled.accept(why))) {
       tally.add(
           ComparedEntity.newBuilder()
               .setEntity(row.getEntity())
@@ -157,7 +206,7 @@ public final class Sweep implements AutoCloseable {
         (hash, owned) -> {
           FindUnknownRequest request =
               FindUnknownRequest.newBuilder().setDatabase(database).addAllRows(owned).build();
-          unknown.addAll(calls.leaderOf(hash).findUnknown(request).getRowsList());
+          unknown.addAll(calls.inTurnAt(hash, it -> it.findUnknown(request)).getRowsList());
         });
     return unknown;
   }

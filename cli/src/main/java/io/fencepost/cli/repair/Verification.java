@@ -11,6 +11,7 @@ import io.fencepost.protocol.RestoreAlarm;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -128,13 +129,14 @@ final class Verification {
     Tally tally = new Tally(mostExamples, Verification::mayBeFromBackup);
     // A resync is the operator's word that no restore is under way.
     boolean asOnlooker = restoring == null;
+    Future<Tally> rows = listsRows ? sweep.beginRows(asOnlooker, tally) : null;
     sweep.records(CompareRequest.newBuilder().setAsOnlooker(asOnlooker).build(), tally);
     // A courier may have parked a chain just after the retry, for an answer from before the repair.
     if (restoring != null) {
       retryParked(calls);
     }
-    if (listsRows) {
-      sweep.rows(asOnlooker, tally);
+    if (rows != null) {
+      sweep.await(rows, tally);
     }
     boolean heldBack =
         restoring == null

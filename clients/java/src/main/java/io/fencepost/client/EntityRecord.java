@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Saved;
+import io.fencepost.protocol.wire.Records;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -20,50 +21,43 @@ import java.util.Optional;
 public final class EntityRecord {
   private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
 
+  /** Says which parts are unknown. Its own version and parts may be out of date. */
+  private final io.fencepost.protocol.EntityRecord answer;
+
   private final long version;
   private final List<Part> parts;
   private final boolean preview;
 
-  private final List<String> unknownParts;
-
-  /** False for a patch's answer, which never claims to hold more than the changed parts. */
+  /** False for a patch's answer, which never claims to hold all parts. */
   private final boolean isWhole;
 
   private EntityRecord(
-      long version, List<Part> parts, List<String> unknownParts, boolean isWhole, boolean preview) {
+      io.fencepost.protocol.EntityRecord answer, boolean isWhole, boolean preview) {
+    this.answer = answer;
+    this.isWhole = isWhole;
     this.preview = preview;
+    version = answer.getVersion();
+    parts = answer.getPartsList();
+  }
+
+  private EntityRecord(EntityRecord before, long version, List<Part> parts) {
     this.version = version;
     this.parts = parts;
-    this.unknownParts = unknownParts;
-    this.isWhole = isWhole;
+    answer = before.answer;
+    isWhole = before.isWhole;
+    preview = before.preview;
   }
 
   static EntityRecord of(io.fencepost.protocol.EntityRecord record) {
-    return new EntityRecord(
-        record.getVersion(),
-        record.getPartsList(),
-        record.getUnknownPartsList(),
-        /* isWhole= */ true,
-        /* preview= */ false);
+    return new EntityRecord(record, /* isWhole= */ true, /* preview= */ false);
   }
 
   static EntityRecord of(Granted granted) {
-    EntityRecord record = of(granted.getRecord());
-    return new EntityRecord(
-        record.version,
-        record.parts,
-        record.unknownParts,
-        /* isWhole= */ true,
-        granted.getPreview());
+    return new EntityRecord(granted.getRecord(), /* isWhole= */ true, granted.getPreview());
   }
 
   static EntityRecord changedBy(Saved patch) {
-    return new EntityRecord(
-        patch.getVersion(),
-        patch.getPartsList(),
-        patch.getUnknownPartsList(),
-        /* isWhole= */ false,
-        /* preview= */ false);
+    return new EntityRecord(Records.in(patch), /* isWhole= */ false, /* preview= */ false);
   }
 
   /**
@@ -83,15 +77,33 @@ public final class EntityRecord {
     return version;
   }
 
-  /** The databases that may or may not have a part. Nearly always empty. */
+  /** Those of the {@link #unknownParts} that this client's certificate may not read. */
+  public List<String> hiddenParts() {
+    return answer.getHiddenPartsList();
+  }
+
+  /** The other {@link #unknownParts}, whose rows have yet to be imported. Nearly always empty. */
+  public List<String> importingParts() {
+    return unknownParts().size() == hiddenParts().size()
+        ? List.of()
+        : unknownParts().stream().filter(it -> !hiddenParts().contains(it)).toList();
+  }
+
+  /** The databases that may or may not have a part. */
   public List<String> unknownParts() {
-    return unknownParts;
+    return answer.getUnknownPartsList();
+  }
+
+  /** The parts that the call {@linkplain Options#withOnly asked for}. Any other is unknown too. */
+  public Optional<List<String>> only() {
+    return answer.hasOnly() ? Optional.of(answer.getOnly().getDatabasesList()) : Optional.empty();
   }
 
   /**
    * The database's part, as JSON text.
    *
-   * @throws UnknownPartException if it is one of the {@link #unknownParts}
+   * @throws UnknownPartException if it is one of the {@link #unknownParts}, or outside {@link
+   *     #only}
    */
   public Optional<String> part(String database) {
     return partBytes(database).map(ByteString::toStringUtf8);
@@ -99,8 +111,14 @@ public final class EntityRecord {
 
   /** The database's part, as JSON in UTF-8, not copied. It throws as {@link #part} does. */
   public Optional<ByteString> partBytes(String database) {
-    if (unknownParts.contains(database)) {
-      throw new UnknownPartException(List.of(database));
+    if (!wasAskedFor(database)) {
+      throw UnknownPartException.notAskedFor(answer.getOnly().getDatabasesList());
+    }
+    if (hiddenParts().contains(database)) {
+      throw UnknownPartException.hidden(List.of(database));
+    }
+    if (unknownParts().contains(database)) {
+      throw UnknownPartException.importing(List.of(database));
     }
     for (Part part : parts) {
       if (part.getDatabase().equals(database) && !part.getValue().isEmpty()) {
@@ -113,11 +131,17 @@ public final class EntityRecord {
   /**
    * Every part as JSON text, by database. In a patch's answer, those that it changed.
    *
-   * @throws UnknownPartException if that would leave out any {@link #unknownParts}
+   * @throws UnknownPartException if that would leave out any part that is unknown
    */
   public Map<String, String> parts() {
-    if (isWhole && !unknownParts.isEmpty()) {
-      throw new UnknownPartException(unknownParts);
+    if (isWhole && answer.hasOnly()) {
+      throw UnknownPartException.notAskedFor(answer.getOnly().getDatabasesList());
+    }
+    if (isWhole && !hiddenParts().isEmpty()) {
+      throw UnknownPartException.hidden(hiddenParts());
+    }
+    if (isWhole && !unknownParts().isEmpty()) {
+      throw UnknownPartException.importing(unknownParts());
     }
     return knownParts();
   }
@@ -136,7 +160,7 @@ public final class EntityRecord {
   /** The version alone does not tell: it stays the same when a database is removed. */
   boolean isSameAs(EntityRecord other) {
     return version == other.version
-        && unknownParts.equals(other.unknownParts)
+        && unknownParts().equals(other.unknownParts())
         && parts.size() == other.parts.size()
         && parts.containsAll(other.parts);
   }
@@ -146,11 +170,15 @@ public final class EntityRecord {
     List<Part> next = new ArrayList<>(parts);
     for (Part changed : update) {
       next.removeIf(part -> part.getDatabase().equals(changed.getDatabase()));
-      if (!deletes(changed.getValue())) {
+      if (!deletes(changed.getValue()) && wasAskedFor(changed.getDatabase())) {
         next.add(changed);
       }
     }
-    return new EntityRecord(token, next, unknownParts, isWhole, preview);
+    return new EntityRecord(this, token, next);
+  }
+
+  private boolean wasAskedFor(String database) {
+    return !answer.hasOnly() || answer.getOnly().getDatabasesList().contains(database);
   }
 
   private static boolean deletes(ByteString value) {
@@ -173,6 +201,6 @@ public final class EntityRecord {
         + version
         + " with parts "
         + parts.stream().map(Part::getDatabase).toList()
-        + (unknownParts.isEmpty() ? "" : " and unknown parts " + unknownParts);
+        + (unknownParts().isEmpty() ? "" : " and unknown parts " + unknownParts());
   }
 }

@@ -95,7 +95,7 @@ final class HeldGrant implements Grant {
 
     EmptyCommit(Executor executor) {
       super(client.session(), HeldGrant.this.entity, HeldGrant.this.options, executor);
-      read = ReadOperation.call(session.router(), entity, this::read, this::failed);
+      read = ReadOperation.call(session.router(), entity, options, this::read, this::failed);
     }
 
     @Override

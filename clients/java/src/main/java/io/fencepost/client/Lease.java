@@ -21,6 +21,7 @@ final class Lease {
 
   private final ShardRouter router;
   private final String entity;
+  private final String actor;
   private final long token;
   private final long renewalNanos;
   private final Timers.Timer nextRenewal;
@@ -28,7 +29,8 @@ final class Lease {
   private @Nullable RetryingRequest renewal;
   private @Nullable RetryingRequest commit;
 
-  Lease(ShardRouter router, String entity, Granted granted) {
+  Lease(ShardRouter router, String entity, String actor, Granted granted) {
+    this.actor = actor;
     this.router = router;
     this.entity = entity;
     token = granted.getToken();
@@ -39,15 +41,15 @@ final class Lease {
   /** A Lock that the leader drops soon after its last caller has given up, even a frozen one. */
   static Request.Builder lock(Options options, long remainingNanos, int callers, boolean ahead) {
     long waitMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, remainingNanos)) + 1;
-    return Request.newBuilder()
-        .setAllowUnknownParts(true)
-        .setLock(
-            Lock.newBuilder()
-                .setLeaseMs((int) options.lease().toMillis())
-                .setWaitMs((int) Math.min(waitMillis, Limits.MAX_WAIT_MILLIS))
-                .setCallers(callers)
-                .addAllWaitFor(options.lockAfterDelivery())
-                .setAhead(ahead));
+    Lock.Builder lock =
+        Lock.newBuilder()
+            .setLeaseMs((int) options.lease().toMillis())
+            .setWaitMs((int) Math.min(waitMillis, Limits.MAX_WAIT_MILLIS))
+            .setCallers(callers)
+            .addAllWaitFor(options.lockAfterDelivery())
+            .setAhead(ahead);
+    options.ifOnly(lock::setOnly);
+    return Request.newBuilder().setAllowUnknownParts(true).setActor(options.actor()).setLock(lock);
   }
 
   void keepRenewing(Runnable onLost) {
@@ -62,7 +64,7 @@ final class Lease {
         new RetryingRequest(
             router,
             entity,
-            route -> Request.newBuilder().setCommit(message),
+            route -> Request.newBuilder().setActor(actor).setCommit(message),
             saved -> onSaved.run(),
             failure -> {
               // A refusal that is not settled leaves the grant held.

@@ -4,6 +4,7 @@ import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.tls.Access;
 import io.fencepost.protocol.wire.RequestForms;
 import java.util.HashMap;
 import java.util.Map;
@@ -107,6 +108,11 @@ final class Link {
   /** Why the link is not up. */
   String trouble() {
     return address + ": " + trouble;
+  }
+
+  /** Whether the node last turned this client away because an operator has denied its name. */
+  boolean isDenied() {
+    return !isUp() && trouble.equals(Access.DENIAL);
   }
 
   /** Sends a request, and returns its id. If the stream breaks, the answer never comes. */
@@ -253,6 +259,7 @@ final class Link {
         dropCalls();
         triedNanos = timers.nanos();
         router.broken(Link.this);
+        restraint.forgetWay();
       }
     }
   }

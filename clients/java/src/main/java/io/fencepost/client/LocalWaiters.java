@@ -29,16 +29,27 @@ final class LocalWaiters {
   /** Orders the callers' beginnings and the Locks' departures, without a clock. */
   private long callersBegun;
 
-  /** Callers can share a grant only if they want the same lease, and the same kind of grant. */
+  /**
+   * Callers can share a grant only if they want the same lease, kind of grant and parts, for one
+   * actor.
+   */
   private record Key(
-      String entity, Duration lease, boolean autoRenew, boolean ahead, List<String> afterDelivery) {
+      String entity,
+      Duration lease,
+      boolean autoRenew,
+      boolean ahead,
+      List<String> afterDelivery,
+      @Nullable List<String> only,
+      String actor) {
     static Key of(UpdateOperation caller) {
       return new Key(
           caller.entity,
           caller.options.lease(),
           caller.options.autoRenew(),
           caller.worksAhead(),
-          caller.options.lockAfterDelivery());
+          caller.options.lockAfterDelivery(),
+          caller.options.only(),
+          caller.options.actor());
     }
   }
 

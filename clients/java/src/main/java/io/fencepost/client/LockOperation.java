@@ -43,7 +43,7 @@ final class LockOperation extends Operation<Grant> {
 
   private void granted(Response response) {
     Granted granted = response.getGranted();
-    Lease tenure = new Lease(session.router(), entity, granted);
+    Lease tenure = new Lease(session.router(), entity, options.actor(), granted);
     if (options.autoRenew()) {
       // If the grant is lost, the application learns that from its commit.
       tenure.keepRenewing(() -> {});

@@ -24,13 +24,16 @@ final class Members {
   static final long FETCH_WITHIN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int NODES_ASKED_ON_SILENCE = 2;
+  private static final long ASK_AROUND_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
   private static final DescribeRequest WITHOUT_CHARTER =
       DescribeRequest.newBuilder().setKnownVersion(Long.MAX_VALUE).build();
 
   private final Function<String, Link> newLink;
   private final Map<String, Link> linksByAddress = new LinkedHashMap<>();
   private final Map<String, Link> linksByName = new HashMap<>();
+  private final Timers timers;
   private final Timers.Timer nextFetch;
+  private long askedAroundNanos;
   private List<String> seeds = List.of();
   private @Nullable String clusterId;
   private long foundingId;
@@ -43,6 +46,8 @@ final class Members {
   Members(Function<String, Link> newLink, Timers timers, @Nullable String clusterId) {
     this.newLink = newLink;
     this.clusterId = clusterId;
+    this.timers = timers;
+    askedAroundNanos = timers.nanos() - ASK_AROUND_EVERY_NANOS;
     nextFetch = timers.create(this::fetchNewest);
   }
 
@@ -81,6 +86,12 @@ final class Members {
         .filter(link -> !link.isUp())
         .map(link -> " " + link.trouble() + ".")
         .collect(Collectors.joining());
+  }
+
+  /** Whether a node says that this client is denied, and none serves it. */
+  boolean denyAccess() {
+    return linksByAddress.values().stream().anyMatch(Link::isDenied)
+        && linksByAddress.values().stream().noneMatch(Link::isUp);
   }
 
   /** Why a node with this map must not be used, or null if it may be. */
@@ -150,8 +161,12 @@ final class Members {
     link.describe(DescribeRequest.newBuilder().setKnownVersion(version).build());
   }
 
-  /** Every node knows every leader, so a few are enough to ask. */
+  /** Every node knows every leader, so a few are enough to ask, however many are silent. */
   void askAround(Link silent) {
+    if (timers.nanos() - askedAroundNanos < ASK_AROUND_EVERY_NANOS) {
+      return;
+    }
+    askedAroundNanos = timers.nanos();
     for (int asked = 0; asked < NODES_ASKED_ON_SILENCE; asked++) {
       Link other = next(link -> link.isUp() && !link.equals(silent));
       if (other != null) {

@@ -1,8 +1,11 @@
 package io.fencepost.client;
 
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.PartNames;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one call behaves.
@@ -13,13 +16,17 @@ import java.util.List;
  * @param lockFirst whether {@code update} takes the lock before it runs the function. Otherwise the
  *     function may run ahead of its turn, on a {@linkplain EntityRecord#isPreview preview}
  * @param lockAfterDelivery see {@link #withLockAfterDelivery}
+ * @param only see {@link #withOnly}. Null asks for all parts
+ * @param actor see {@link #withActor}. It is empty for none
  */
 public record Options(
     Duration timeout,
     Duration lease,
     boolean autoRenew,
     boolean lockFirst,
-    List<String> lockAfterDelivery) {
+    List<String> lockAfterDelivery,
+    @Nullable List<String> only,
+    String actor) {
   private static final Duration LONGEST_TIMEOUT = Duration.ofDays(365);
 
   public static final Options DEFAULTS =
@@ -31,6 +38,10 @@ public record Options(
 
   public Options {
     lockAfterDelivery = List.copyOf(lockAfterDelivery);
+    only = only == null ? null : only.stream().sorted().distinct().toList();
+    if (!actor.isEmpty() && !Texts.isUnicode(actor)) {
+      throw new IllegalArgumentException("The actor must be valid Unicode.");
+    }
     if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(LONGEST_TIMEOUT) > 0) {
       throw new IllegalArgumentException("The timeout must be above zero and at most a year.");
     }
@@ -42,7 +53,7 @@ public record Options(
   }
 
   public Options(Duration timeout, Duration lease, boolean autoRenew, boolean lockFirst) {
-    this(timeout, lease, autoRenew, lockFirst, List.of());
+    this(timeout, lease, autoRenew, lockFirst, List.of(), null, "");
   }
 
   /**
@@ -51,19 +62,43 @@ public record Options(
    * preview and shares no turn. To wait for your own write, call {@link Fencepost#awaitDelivery}.
    */
   public Options withLockAfterDelivery(String... databases) {
-    return new Options(timeout, lease, autoRenew, lockFirst, List.of(databases));
+    return new Options(timeout, lease, autoRenew, lockFirst, List.of(databases), only, actor);
+  }
+
+  /**
+   * Has {@code update}, {@code lock}, {@code get} and {@code patch} fetch just those parts, so that
+   * a large part costs nothing on the wire to those who do not need it. Asking the record for any
+   * other part throws {@link UnknownPartException}. An update may still write any part.
+   */
+  public Options withOnly(String... databases) {
+    return new Options(
+        timeout, lease, autoRenew, lockFirst, lockAfterDelivery, List.of(databases), actor);
+  }
+
+  /**
+   * Names the person for whom the call acts, in at most 256 bytes. The databases' statements get it
+   * as {@code :actor}, and the nodes' access log notes it.
+   */
+  public Options withActor(String actor) {
+    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery, only, actor);
+  }
+
+  void ifOnly(Consumer<PartNames> setter) {
+    if (only != null) {
+      setter.accept(PartNames.newBuilder().addAllDatabases(only).build());
+    }
   }
 
   public Options withTimeout(Duration timeout) {
-    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery);
+    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery, only, actor);
   }
 
   public Options withLease(Duration lease) {
-    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery);
+    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery, only, actor);
   }
 
   public Options withAutoRenew(boolean autoRenew) {
-    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery);
+    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery, only, actor);
   }
 
   /**
@@ -72,6 +107,6 @@ public record Options(
    * peak's p99 was 33 to 44 ms against 20 to 33. See journal/working-ahead.md.
    */
   public Options withLockFirst(boolean lockFirst) {
-    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery);
+    return new Options(timeout, lease, autoRenew, lockFirst, lockAfterDelivery, only, actor);
   }
 }

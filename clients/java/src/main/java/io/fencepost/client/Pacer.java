@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Holds back one route's new work while the network to its leader is congested. Otherwise it only
+ * Holds back new work for one node while the network to that is congested. Otherwise it only
  * counts.
  *
  * <p>It sets a rate and not a window, since one open call for each of thousands of clients is
@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * together, as a volley, and the pause after it pays for them all. A volley shares its packets, and
  * so do its grants, commits and answers. So a network that is short of packets carries more.
  */
-final class Pacer {
+final class Pacer implements Hold {
   private static final double SECOND_NANOS = 1e9;
   private static final double LEAST_CALLS_A_SECOND = 0.5;
 
@@ -63,17 +63,20 @@ final class Pacer {
       return;
     }
     call.heldBack();
+    call.waitIn(this);
     held.add(call);
     if (!nextVolley.isSet()) {
       sendVolley();
     }
   }
 
-  void remove(RetryingRequest call) {
+  @Override
+  public void remove(RetryingRequest call) {
     held.remove(call);
   }
 
-  List<RetryingRequest> held() {
+  @Override
+  public List<RetryingRequest> held() {
     return List.copyOf(held);
   }
 
@@ -86,7 +89,7 @@ final class Pacer {
     return helped;
   }
 
-  /** A queue of this route's making would be gone by now. */
+  /** A queue of this client's making would be gone by now. */
   boolean isAtItsSlowest() {
     return paceCallsASecond <= Math.max(LEAST_CALLS_A_SECOND, LEAST_SHARE * unpacedCallsASecond);
   }
@@ -141,7 +144,7 @@ final class Pacer {
     while (sent < most && !held.isEmpty()) {
       RetryingRequest first = held.iterator().next();
       held.remove(first);
-      if (!first.refuseIfTooLate()) {
+      if (!first.refuseIfTooLate(/* othersWereLost= */ false)) {
         sent++;
         sendCounted(first);
       }

@@ -70,10 +70,16 @@ final class PatchOperation extends Operation<EntityRecord> {
       double waitMillis =
           Math.min(remainingMillis * SHARE_OF_TIMEOUT_TO_WAIT, Limits.MAX_WAIT_MILLIS);
       var message = patch.message().toBuilder().setWaitMs((int) waitMillis);
+      options.ifOnly(message::setOnly);
       if (!message.hasIdempotencyKey()) {
         message.setWriteId(session.newWriteId(route.logTimeMillis()));
       }
-      request = Request.newBuilder().setPatch(message).setAllowUnknownParts(true).build();
+      request =
+          Request.newBuilder()
+              .setPatch(message)
+              .setActor(options.actor())
+              .setAllowUnknownParts(true)
+              .build();
     }
     return request.toBuilder();
   }

@@ -22,6 +22,10 @@ final class Ration {
     paidUntilNanos = Math.max(paidUntilNanos, timers.nanos()) + periodNanos;
   }
 
+  void refill() {
+    paidUntilNanos = timers.nanos();
+  }
+
   boolean tryTake() {
     boolean left = isLeft();
     if (left) {

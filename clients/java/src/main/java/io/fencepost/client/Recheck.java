@@ -20,8 +20,9 @@ final class Recheck implements UpdateOperation.Stage {
     this.lines = lines;
     this.shown = shown;
     this.answers = new ArrayList<>(answers);
+    UpdateOperation first = answers.get(0).caller();
     // Not new work: held back, it would only give the next holder time to change the record.
-    read = ReadOperation.call(router, answers.get(0).caller().entity, this::read, any -> again());
+    read = ReadOperation.call(router, first.entity, first.options, this::read, any -> again());
   }
 
   void start() {

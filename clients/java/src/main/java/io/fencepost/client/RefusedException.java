@@ -14,8 +14,8 @@ public final class RefusedException extends FencepostException {
   }
 
   /**
-   * Why. After a timeout it is what last stood in the way: {@code LOCK_TIMEOUT}, {@code BUSY}, or
-   * {@code NO_QUORUM} if no leader answered.
+   * Why. After a timeout it is what last stood in the way: {@code LOCK_TIMEOUT}, {@code BUSY},
+   * {@code FORBIDDEN}, or {@code NO_QUORUM} if no leader answered.
    */
   public Code code() {
     return code;

@@ -7,9 +7,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Bounds what a client sends to one node that turns calls away. The bound follows what the node
- * serves, and does not grow with the number of calls that wait, or of shards that the node leads.
- * See journal/collapse.md.
+ * Bounds what a client sends to one node, while that turns calls away or the way to it is
+ * congested. The bound follows what the node serves, and does not grow with the number of calls
+ * that wait, or of shards that the node leads. See journal/collapse.md.
  */
 final class Restraint {
   /** Thousands of clients must not overload a node by merely asking whether it has room. */
@@ -23,6 +23,9 @@ final class Restraint {
 
   private static final long QUIET_NANOS_TO_CLEAR = TimeUnit.SECONDS.toNanos(2);
 
+  /** A client whose own loop is this late takes grants faster than it can use them. */
+  private static final long STARVED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private static final class LastRefusal {
     long nanos;
     int successesSince;
@@ -34,7 +37,11 @@ final class Restraint {
   /** Repeats outside the budget, so that a call which is refused alone is soon tried again. */
   final Ration quickRepeats;
 
+  /** Of all the node's shards together, since each by itself may get less than a call a second. */
+  final TransitWatch transit;
+
   private final Timers timers;
+  private final Pacer pacer;
   private final Throttle throttle;
 
   /** The shards whose new work passes the throttle. */
@@ -43,14 +50,19 @@ final class Restraint {
   /** By the databases that the calls wait for, since an outage turns only its own waits away. */
   private final Map<List<String>, Throttle> retryBudgets = new HashMap<>();
 
+  /** For commits, renewals and writes in doubt, which must not wait behind new work. */
+  private final Throttle budgetOfBegun;
+
+  private long lastPlaceInBudget;
+
   Restraint(Timers timers) {
     this.timers = timers;
+    pacer = new Pacer(timers, call -> call.route().sendToLeader(call));
+    transit = new TransitWatch(timers, pacer);
+    budgetOfBegun = newBudget();
     throttle =
         new Throttle(
-            timers,
-            SLOWEST_THROTTLE_TICK_NANOS,
-            RetryingRequest::refuseIfTooLate,
-            call -> call.route().pace(call));
+            timers, SLOWEST_THROTTLE_TICK_NANOS, RetryingRequest::refuseIfTooLate, pacer::pass);
     probes = new Ration(timers, TimeUnit.MILLISECONDS.toNanos(500));
     quickRepeats = new Ration(timers, TimeUnit.SECONDS.toNanos(1));
   }
@@ -59,9 +71,10 @@ final class Restraint {
   void pass(RetryingRequest call) {
     if (throttle.isOn() && call.waitsForRoom() && overloaded.containsKey(call.route())) {
       call.heldBack();
-      throttle.hold(call);
+      // A call that is refused again and again must not pass for the newest.
+      throttle.hold(call, call.number());
     } else {
-      call.route().pace(call);
+      pacer.pass(call);
     }
   }
 
@@ -75,16 +88,27 @@ final class Restraint {
     throttle.refused();
   }
 
-  /** New work got {@code BUSY} for another reason. A few such calls ask again on behalf of all. */
+  /** A commit came too late. If this client is to blame, it must take fewer grants. */
+  void fenced(Route route) {
+    if (timers.lagNanos() >= STARVED_NANOS) {
+      overloaded(route);
+      throttle.wasted();
+    }
+  }
+
+  /** A call got {@code BUSY} for another reason. A few such calls ask again on behalf of all. */
   void repeatWithinBudget(RetryingRequest call) {
     Throttle budget =
-        retryBudgets.computeIfAbsent(
-            List.copyOf(call.waitsFor()),
-            it ->
-                new Throttle(
-                    timers, SLOWEST_BUDGET_TICK_NANOS, held -> false, RetryingRequest::dispatch));
+        call.waitsForRoom()
+            ? retryBudgets.computeIfAbsent(List.copyOf(call.waitsFor()), it -> newBudget())
+            : budgetOfBegun;
     budget.refused();
-    budget.hold(call);
+    budget.hold(call, ++lastPlaceInBudget);
+  }
+
+  /** The node has given a write its last answer, and so would give others theirs. */
+  void settledWrite() {
+    budgetOfBegun.served();
   }
 
   void served(RetryingRequest newWork) {
@@ -102,9 +126,24 @@ final class Restraint {
   }
 
   List<RetryingRequest> heldFor(Route route) {
-    return Stream.concat(Stream.of(throttle), retryBudgets.values().stream())
+    return Stream.<Hold>concat(
+            Stream.of(budgetOfBegun, pacer, throttle), retryBudgets.values().stream())
         .flatMap(it -> it.held().stream())
         .filter(call -> call.route().equals(route))
         .toList();
+  }
+
+  /** The stream has ended, and nothing is held any more. The next may take another way. */
+  void forgetWay() {
+    transit.forget();
+    pacer.lift();
+  }
+
+  private Throttle newBudget() {
+    return new Throttle(
+        timers,
+        SLOWEST_BUDGET_TICK_NANOS,
+        (held, othersWereLost) -> false,
+        RetryingRequest::dispatch);
   }
 }

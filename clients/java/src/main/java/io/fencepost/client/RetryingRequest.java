@@ -8,9 +8,11 @@ import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Release;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.tls.Access;
 import io.fencepost.protocol.wire.RequestForms;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -27,6 +29,9 @@ final class RetryingRequest {
   /** Leaves room for the request's id. */
   private static final int MAX_REQUEST_BYTES = Limits.MAX_MESSAGE_BYTES - 64;
 
+  /** For a call to be served by a node that is overloaded. */
+  private static final long ENOUGH_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final Failure HELD_BACK =
       Failure.newBuilder()
           .setCode(Code.BUSY)
@@ -36,6 +41,7 @@ final class RetryingRequest {
   private final ShardRouter router;
   private final String entity;
   private final long hash;
+  private final long number;
   private final Function<Route, Request.Builder> nextCopy;
   private final Consumer<Response> onSuccess;
   private final Consumer<FencepostException> onFailure;
@@ -52,7 +58,7 @@ final class RetryingRequest {
   private boolean wasHeld;
   private long heldSinceNanos;
   private @Nullable Pause pause;
-  private @Nullable Throttle throttle;
+  private @Nullable Hold hold;
   private @Nullable Failure lastFailure;
 
   private record Pause(Backoff backoff, Timers.Timer timer) {}
@@ -69,6 +75,7 @@ final class RetryingRequest {
     this.router = router;
     this.entity = entity;
     hash = KeyHash.of(entity);
+    number = router.nextCallNumber();
     this.nextCopy = nextCopy;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
@@ -84,6 +91,11 @@ final class RetryingRequest {
 
   long hash() {
     return hash;
+  }
+
+  /** A later call of this client has a higher one. */
+  long number() {
+    return number;
   }
 
   long sentNanos() {
@@ -123,24 +135,28 @@ final class RetryingRequest {
     }
   }
 
-  void waitIn(Throttle throttle) {
-    this.throttle = throttle;
+  void waitIn(Hold hold) {
+    this.hold = hold;
   }
 
-  void leaveThrottle() {
-    if (throttle != null) {
-      throttle.remove(this);
-      throttle = null;
+  void leaveHold() {
+    if (hold != null) {
+      hold.remove(this);
+      hold = null;
     }
   }
 
   /**
    * Refuses it if it was held back for longer than it has left. Otherwise a long queue would send
-   * nothing but calls that are about to time out.
+   * nothing but calls that are about to time out. The queue after an outage is worth waiting out.
+   *
+   * @param othersWereLost if so, newer calls pass it, and it gives up sooner so that the queue ends
    */
-  boolean refuseIfTooLate() {
-    long heldNanos = router.timers().nanos() - heldSinceNanos;
-    boolean tooLate = !inDoubt && remainingNanos != null && remainingNanos.getAsLong() < heldNanos;
+  boolean refuseIfTooLate(boolean othersWereLost) {
+    long heldNanos = (router.timers().nanos() - heldSinceNanos) * (othersWereLost ? 2 : 1);
+    long neededNanos = route().recoversFromOutage() ? Math.min(heldNanos, ENOUGH_NANOS) : heldNanos;
+    boolean tooLate =
+        !inDoubt && remainingNanos != null && remainingNanos.getAsLong() < neededNanos;
     if (tooLate) {
       refuse(HELD_BACK);
     }
@@ -189,6 +205,9 @@ final class RetryingRequest {
       return new RefusedException(
           Code.LOCK_TIMEOUT, "The lock was not granted in time. Try again, or wait longer." + also);
     }
+    if (router.members().denyAccess()) {
+      return new RefusedException(Code.FORBIDDEN, Access.DENIAL);
+    }
     if (lastFailure != null && lastFailure.getCode() == Code.BUSY) {
       return new RefusedException(Code.BUSY, lastFailure.getDetail());
     }
@@ -214,7 +233,7 @@ final class RetryingRequest {
     copyRoute = route;
     copyLink = link;
     copySentNanos = router.timers().nanos();
-    request.setTimed(route.wantsTimed(copySentNanos));
+    request.setTimed(link.restraint().transit.wouldJudge(copySentNanos));
     copyId = link.ask(request, response -> answered(link, response));
   }
 
@@ -276,7 +295,7 @@ final class RetryingRequest {
       case BUSY -> {
         if (failure.getOverloaded() && waitsForRoom()) {
           dispatch();
-        } else if (waitsForRoom() && !mayRepeatAlone(link)) {
+        } else if (!mayRepeatAlone(link)) {
           link.restraint().repeatWithinBudget(this);
         } else {
           retryLater();
@@ -306,7 +325,8 @@ final class RetryingRequest {
   }
 
   private boolean mayRepeatAlone(Link link) {
-    return waitsFor.isEmpty() && (pause == null || link.restraint().quickRepeats.tryTake());
+    return (waitsFor.isEmpty() || !waitsForRoom())
+        && (pause == null || link.restraint().quickRepeats.tryTake());
   }
 
   /** The trouble may be this entity's alone, so the rest of the shard does not wait with it. */
@@ -331,7 +351,7 @@ final class RetryingRequest {
     if (pause != null) {
       pause.timer().cancel();
     }
-    leaveThrottle();
+    leaveHold();
     if (route == null) {
       router.stopAwaitingMap(this);
     } else {
@@ -339,7 +359,7 @@ final class RetryingRequest {
     }
   }
 
-  private boolean isWrite() {
+  boolean isWrite() {
     return kind == Request.OperationCase.COMMIT || kind == Request.OperationCase.PATCH;
   }
 

@@ -1,5 +1,6 @@
 package io.fencepost.client;
 
+import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.ShardLeader;
@@ -21,8 +22,19 @@ import org.jspecify.annotations.Nullable;
  * probes, however many calls wait. The probe is a read, because only a confirmed leader answers
  * one, and it does so at once. Any other node names the leader that it knows, so a route need not
  * know where the replicas are, and does not care when they move.
+ *
+ * <p>After an outage, a node may be elected long before it has replayed its log. All that has piled
+ * up would only delay it, so the calls then leave only once a probe has been served.
  */
 final class Route {
+  /** An election is over sooner. */
+  static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A probe costs as much as a call, so it would spare the node little of fewer. */
+  static final int LEAST_CALLS_TO_SPARE = 3;
+
   private final ShardRouter router;
   private final LogClock clock;
   private final Set<RetryingRequest> waiting = new LinkedHashSet<>();
@@ -30,11 +42,11 @@ final class Route {
   private final Set<Link> beingProbed = new HashSet<>();
   private final Backoff backoff = new Backoff();
   private final Timers.Timer nextProbe;
-  private final Pacer pacer;
-  private final TransitWatch transit;
   private @Nullable Link leader;
   private boolean trusted;
   private boolean probedClaimantLast;
+  private long waitingSinceNanos;
+  private long recoversUntilNanos;
 
   /** The node that is said to lead in the highest term. It may not be a known member yet. */
   private String claimant = "";
@@ -44,9 +56,8 @@ final class Route {
   Route(ShardRouter router, LogClock clock) {
     this.router = router;
     this.clock = clock;
+    recoversUntilNanos = router.timers().nanos();
     nextProbe = router.timers().create(this::probe);
-    pacer = new Pacer(router.timers(), this::sendToLeader);
-    transit = new TransitWatch(router.timers(), pacer);
   }
 
   /** The route to a shard that was split off this one. It starts on the same nodes and clock. */
@@ -68,10 +79,7 @@ final class Route {
       call.belongTo(child);
     }
     for (RetryingRequest call :
-        Stream.of(waiting, heldAt(leader), pacer.held())
-            .flatMap(Collection::stream)
-            .filter(passed)
-            .toList()) {
+        Stream.of(waiting, heldAt(leader)).flatMap(Collection::stream).filter(passed).toList()) {
       remove(call);
       call.dispatch();
     }
@@ -85,20 +93,19 @@ final class Route {
     }
   }
 
-  /** The leader has room for the call, but the network may not. */
-  void pace(RetryingRequest call) {
-    pacer.pass(call);
-  }
-
   private boolean hasLeader() {
     return trusted && leader != null && leader.isUp();
   }
 
-  private void sendToLeader(RetryingRequest call) {
+  /** Without regard to its room. */
+  void sendToLeader(RetryingRequest call) {
     if (leader != null && hasLeader()) {
       atLeader.add(call);
       call.sendOn(leader);
     } else {
+      if (waiting.isEmpty()) {
+        waitingSinceNanos = router.timers().nanos();
+      }
       waiting.add(call);
       if (!nextProbe.isSet()) {
         nextProbe.setAfter(backoff.nextNanos());
@@ -116,22 +123,19 @@ final class Route {
   void remove(RetryingRequest call) {
     if (!atLeader.remove(call)) {
       waiting.remove(call);
-      call.leaveThrottle();
-      pacer.remove(call);
+      call.leaveHold();
     }
-  }
-
-  boolean wantsTimed(long sentNanos) {
-    return transit.wouldJudge(sentNanos);
   }
 
   void answered(Link from, RetryingRequest call, Response response) {
     atLeader.remove(call);
     if (response.hasMicrosAtNode()) {
-      transit.answered(
-          call.sentNanos(),
-          TimeUnit.MICROSECONDS.toNanos(response.getMicrosAtNode()),
-          TimeUnit.MICROSECONDS.toNanos(response.getMicrosBehind()));
+      from.restraint()
+          .transit
+          .answered(
+              call.sentNanos(),
+              TimeUnit.MICROSECONDS.toNanos(response.getMicrosAtNode()),
+              TimeUnit.MICROSECONDS.toNanos(response.getMicrosBehind()));
     }
     if (!response.hasFailure()) {
       backoff.reset();
@@ -143,6 +147,11 @@ final class Route {
       from.restraint().overloaded(this);
     } else if (call.isNewWork() && !response.hasFailure()) {
       from.restraint().served(call);
+    } else if (response.getFailure().getCode() == Code.FENCED && call.isWrite()) {
+      from.restraint().fenced(this);
+    }
+    if (call.isWrite() && (!response.hasFailure() || response.getFailure().getSettled())) {
+      from.restraint().settledWrite();
     }
   }
 
@@ -162,7 +171,7 @@ final class Route {
   /** A node that says it now serves the known term is believed too: it may not have, before. */
   void announced(Link from, ShardLeader claim) {
     if (claim.getTerm() == term && from.equals(router.members().linkTo(claim.getNode()))) {
-      follow(from);
+      believe(from);
     } else {
       followIfNewer(from, claim);
     }
@@ -174,7 +183,7 @@ final class Route {
       term = claim.getTerm();
       claimant = claim.getNode();
       Link link = router.members().linkTo(claimant);
-      follow(link);
+      believe(link);
       if (link == null) {
         router.members().fetchFrom(teller);
       } else {
@@ -186,7 +195,7 @@ final class Route {
   void membersChanged() {
     Link link = router.members().linkTo(claimant);
     if (leader == null && link != null) {
-      follow(link);
+      believe(link);
     }
   }
 
@@ -203,21 +212,40 @@ final class Route {
   void flush() {
     if (hasLeader() && !waiting.isEmpty()) {
       nextProbe.cancel();
+      if (isInOutage()) {
+        recoversUntilNanos = router.timers().nanos() + RECOVERY_NANOS;
+      }
       List<RetryingRequest> calls = List.copyOf(waiting);
       waiting.clear();
       calls.forEach(RetryingRequest::dispatch);
     }
   }
 
-  private void follow(@Nullable Link link) {
+  /** If so, calls queue because of what has piled up, and that queue ends by itself. */
+  boolean recoversFromOutage() {
+    return router.timers().nanos() - recoversUntilNanos < 0;
+  }
+
+  private boolean isInOutage() {
+    return !waiting.isEmpty() && router.timers().nanos() - waitingSinceNanos >= OUTAGE_NANOS;
+  }
+
+  /** That node is said to lead. */
+  private void believe(@Nullable Link link) {
+    boolean needsProof = isInOutage() && waiting.size() >= LEAST_CALLS_TO_SPARE;
+    follow(link, !needsProof);
+    if (needsProof && link != null && link.isUp()) {
+      ask(link);
+    }
+  }
+
+  private void follow(@Nullable Link link, boolean trust) {
     Link former = leader;
     leader = link;
-    trusted = true;
+    trusted = trust;
     if (!Objects.equals(link, former)) {
       // The old leader may be frozen or cut off, and never answer.
       resendAll();
-      transit.forget();
-      pacer.lift();
       takeBackFrom(former);
     }
     flush();
@@ -233,7 +261,7 @@ final class Route {
   /** How that node fares no longer matters to the calls that were held back from it. */
   private void takeBackFrom(@Nullable Link link) {
     for (RetryingRequest call : heldAt(link)) {
-      call.leaveThrottle();
+      call.leaveHold();
       call.dispatch();
     }
   }
@@ -248,15 +276,19 @@ final class Route {
     }
     nextProbe.setAfter(backoff.nextNanos());
     Link link = nextToProbe();
-    if (link != null) {
-      beingProbed.add(link);
+    if (link != null && (!isInOutage() || router.mayProbeInOutage(this))) {
       link.restraint().probes.take();
-      long termAsked = term;
-      RetryingRequest first = waiting.iterator().next();
-      link.ask(
-          ReadOperation.request().setEntity(first.entity()),
-          response -> probed(link, termAsked, first.hash(), response));
+      ask(link);
     }
+  }
+
+  private void ask(Link link) {
+    beingProbed.add(link);
+    long termAsked = term;
+    RetryingRequest first = waiting.iterator().next();
+    link.ask(
+        ReadOperation.request().setEntity(first.entity()),
+        response -> probed(link, termAsked, first.hash(), response));
   }
 
   /** The claimant every other time, and in between all the nodes in turn. */
@@ -280,7 +312,10 @@ final class Route {
         claimed.tryThrough(link, claimant);
       }
     } else if (term == termAsked && equals(router.routeTo(hash))) {
-      follow(link);
+      if (isInOutage()) {
+        router.outageEnded();
+      }
+      follow(link, true);
     }
   }
 }

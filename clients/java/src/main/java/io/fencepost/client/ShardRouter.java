@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,13 @@ final class ShardRouter {
   private final Map<Integer, Route> routesByShard = new HashMap<>();
   private final TreeMap<Long, Route> routesByFirstHash = new TreeMap<>();
   private final Set<RetryingRequest> awaitingMap = new LinkedHashSet<>();
+  private final Ration probesInOutage;
+  private @Nullable Route lastToAsk;
+  private long lastCallNumber;
 
   ShardRouter(Transport transport, Timers timers, @Nullable String clusterId) {
     this.timers = timers;
+    probesInOutage = new Ration(timers, TimeUnit.SECONDS.toNanos(1));
     members = new Members(address -> new Link(address, transport, timers, this), timers, clusterId);
   }
 
@@ -35,6 +40,25 @@ final class ShardRouter {
 
   Members members() {
     return members;
+  }
+
+  long nextCallNumber() {
+    return ++lastCallNumber;
+  }
+
+  /**
+   * While several shards have long had no leader, their nodes need their time to recover, and so
+   * those routes share a ration. One that asks alone needs none.
+   */
+  boolean mayProbeInOutage(Route route) {
+    boolean asksAlone = route.equals(lastToAsk);
+    lastToAsk = route;
+    return asksAlone || probesInOutage.tryTake();
+  }
+
+  /** One shard is back, and so may the others be. */
+  void outageEnded() {
+    probesInOutage.refill();
   }
 
   /** The route to the shard that owns the hash, or null until the first node has answered. */

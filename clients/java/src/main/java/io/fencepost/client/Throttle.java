@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Holds calls back from a refusal until the refusals have stopped. Otherwise it does nothing.
@@ -17,11 +16,11 @@ import java.util.function.Predicate;
  * whether it would take more. A call that waits for a lock may earn nothing for seconds, so time
  * earns too: ever faster until the node objects, and ever more slowly while it goes on objecting.
  *
- * <p>Calls leave in the order in which they came. Once one has had to be dropped, not all can be
+ * <p>Calls leave in the order of their places. Once one has had to be dropped, not all can be
  * served, and the newest go first. Otherwise every call would wait as long as it can, and that
  * queue would outlast the overload by a minute.
  */
-final class Throttle {
+final class Throttle implements Hold {
   private static final double EARNED_BY_SUCCESS = 1.125;
   private static final long QUICKEST_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -30,13 +29,20 @@ final class Throttle {
 
   private static final int MAX_DOUBLINGS = 16;
 
+  /** One pause of the process wastes all that was open, and must not stop it for long again. */
+  private static final int MOST_OWED = 2;
+
+  interface Drop {
+    /** May end a call that is held, and says whether it did. */
+    boolean ifTooLate(RetryingRequest call, boolean othersWereLost);
+  }
+
   private final TreeMap<Long, RetryingRequest> line = new TreeMap<>();
   private final Map<RetryingRequest, Long> places = new HashMap<>();
   private final Timers.Timer nextTick;
   private final long slowestTickNanos;
-  private final Predicate<RetryingRequest> drop;
+  private final Drop drop;
   private final Consumer<RetryingRequest> send;
-  private long lastPlace;
   private double allowance;
   private long tickNanos = QUICKEST_TICK_NANOS;
   private int quietTicks;
@@ -46,13 +52,8 @@ final class Throttle {
 
   /**
    * @param slowestTickNanos how often one call leaves, on average, while all are refused
-   * @param drop may end a call that is held, and says whether it did
    */
-  Throttle(
-      Timers timers,
-      long slowestTickNanos,
-      Predicate<RetryingRequest> drop,
-      Consumer<RetryingRequest> send) {
+  Throttle(Timers timers, long slowestTickNanos, Drop drop, Consumer<RetryingRequest> send) {
     this.slowestTickNanos = slowestTickNanos;
     this.drop = drop;
     this.send = send;
@@ -63,15 +64,20 @@ final class Throttle {
     return nextTick.isSet();
   }
 
-  /** Sends the call when its turn has come. Only while it {@link #isOn is on}. */
-  void hold(RetryingRequest call) {
+  /**
+   * Sends the call when its turn has come. Only while it {@link #isOn is on}.
+   *
+   * @param place no other call has it, and a newer one has a higher
+   */
+  void hold(RetryingRequest call, long place) {
     call.waitIn(this);
-    places.put(call, ++lastPlace);
-    line.put(lastPlace, call);
+    places.put(call, place);
+    line.put(place, call);
     sendAllowed();
   }
 
-  void remove(RetryingRequest call) {
+  @Override
+  public void remove(RetryingRequest call) {
     Long place = places.remove(call);
     if (place != null) {
       line.remove(place);
@@ -79,7 +85,8 @@ final class Throttle {
     }
   }
 
-  List<RetryingRequest> held() {
+  @Override
+  public List<RetryingRequest> held() {
     return List.copyOf(line.values());
   }
 
@@ -93,13 +100,18 @@ final class Throttle {
   void refused() {
     quietTicks = 0;
     // What was earned while nothing was held must not leave in one burst.
-    allowance %= 1;
+    allowance = Math.min(allowance, allowance % 1);
     if (!isOn()) {
       hasTicked = false;
       awaitTick();
     }
     // The first refusals are of calls that were never held, and say nothing against the pace.
     refusedSinceTick = hasTicked;
+  }
+
+  /** A call that counted as served has come to nothing. */
+  void wasted() {
+    allowance = Math.max(-MOST_OWED, allowance - EARNED_BY_SUCCESS);
   }
 
   private void tick() {
@@ -123,13 +135,13 @@ final class Throttle {
   }
 
   private void sendAllowed() {
-    while (!line.isEmpty() && drop.test(line.firstEntry().getValue())) {
+    while (!line.isEmpty() && drop.ifTooLate(line.firstEntry().getValue(), newestFirst)) {
       newestFirst = !line.isEmpty();
     }
     while (allowance >= 1 && !line.isEmpty()) {
       RetryingRequest next = (newestFirst ? line.lastEntry() : line.firstEntry()).getValue();
       remove(next);
-      if (!drop.test(next)) {
+      if (!drop.ifTooLate(next, newestFirst)) {
         allowance--;
         send.accept(next);
       }

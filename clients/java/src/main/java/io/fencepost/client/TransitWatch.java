@@ -3,8 +3,8 @@ package io.fencepost.client;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Judges, once a round, whether a route's requests queue in the network, and steers its {@link
- * Pacer} by that.
+ * Judges, once a round, whether the requests to one node queue in the network, and steers its
+ * {@link Pacer} by that.
  *
  * <p>A request's <em>transit</em> is its round trip less its time at the node, so neither a convoy
  * nor a slow disk shows in it. It is late if it is well above the least so far, so mere distance
@@ -69,7 +69,7 @@ final class TransitWatch {
     }
   }
 
-  /** Another leader is at another distance. */
+  /** Another connection may take a longer way. */
   void forget() {
     leastNanos = Long.MAX_VALUE;
   }

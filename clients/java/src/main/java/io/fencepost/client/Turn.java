@@ -58,7 +58,8 @@ final class Turn implements UpdateOperation.Stage {
     this.router = router;
     this.lines = lines;
     this.begunBeforeLock = begunBeforeLock;
-    tenure = new Lease(router, callers.getFirst().entity, granted);
+    tenure =
+        new Lease(router, callers.getFirst().entity, callers.getFirst().options.actor(), granted);
     firstToken = granted.getToken();
     record = EntityRecord.of(granted);
     notStarted = callers;

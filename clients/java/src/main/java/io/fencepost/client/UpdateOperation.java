@@ -97,10 +97,10 @@ final class UpdateOperation extends Operation<Result> {
   /** Whether that run of the function read or would write a part that its record did not know. */
   boolean lacksPart(EntityRecord record, Proposal proposal) {
     lacked = null;
-    if (record.unknownParts().isEmpty()) {
+    if (record.importingParts().isEmpty()) {
       return false;
     }
-    if (proposal.thrown() instanceof UnknownPartException read) {
+    if (proposal.thrown() instanceof UnknownPartException read && read.mayPass()) {
       lacked = read;
     }
     Update update = proposal.update();
@@ -108,8 +108,8 @@ final class UpdateOperation extends Operation<Result> {
       Stream.concat(
               update.getPartsList().stream().map(Part::getDatabase),
               update.getEventsList().stream().map(Event::getDatabase))
-          .filter(record.unknownParts()::contains)
-          .forEach(database -> lacked = new UnknownPartException(List.of(database)));
+          .filter(record.importingParts()::contains)
+          .forEach(database -> lacked = UnknownPartException.importing(List.of(database)));
     }
     return lacked != null;
   }

@@ -7,6 +7,7 @@ import static io.fencepost.protocol.Request.OperationCase.READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Code;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import java.time.Duration;
@@ -185,6 +186,16 @@ class PacerTest extends ScriptedCluster {
     second.announceLeading(2);
 
     assertThat(second.takeAll()).hasSize(CALLS);
+  }
+
+  @Test
+  void allShardsOfANodeShareOnePace() {
+    congest();
+    first.announce(first.leading(1).toBuilder().setShard(2).setFrom(KeyHash.SPACE / 2).build());
+
+    read(CALLS);
+
+    assertThat(first.takeAll()).hasSizeLessThan(2);
   }
 
   private void congest() {

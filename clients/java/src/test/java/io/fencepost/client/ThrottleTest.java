@@ -188,6 +188,114 @@ class ThrottleTest extends ScriptedCluster {
   }
 
   @Test
+  void onceSomeCallsAreLostTheOthersGiveUpAfterAThirdOfTheirTime() {
+    client.getAsync("lost", within(6_000));
+    List<CompletableFuture<EntityRecord>> reads = read();
+
+    answerFor(9, first::refuseAsOverloaded);
+    assertThat(reads).noneMatch(CompletableFuture::isDone);
+
+    answerFor(5, first::refuseAsOverloaded);
+    reads.forEach(read -> assertRefused(read, Code.BUSY));
+  }
+
+  @Test
+  void aCallThatIsRefusedAgainDoesNotPassForTheNewest() {
+    client.getAsync("open");
+    Request open = first.expect(READ);
+    client.getAsync("old");
+    Request old = first.expect(READ);
+    client.getAsync("also open");
+    Request alsoOpen = first.expect(READ);
+    client.getAsync("lost", within(100));
+    first.refuseAsOverloaded(first.expect(READ));
+    client.getAsync("new");
+    client.getAsync("newer");
+    loop.advance(Duration.ofMillis(90));
+    first.read(open);
+    first.expect(READ);
+
+    first.refuseAsOverloaded(old);
+    first.read(alsoOpen);
+
+    assertThat(first.expect(READ).getEntity()).isEqualTo("new");
+  }
+
+  @Test
+  void commitsThatAreRefusedShareOneBudgetAndAreAllSavedOnceThereIsRoom() {
+    List<CompletableFuture<Result>> updates = update();
+    first.takeAll().forEach(lock -> first.grant(lock, 10, 1));
+
+    assertThat(answerFor(10, commit -> first.failCopy(commit, Code.BUSY)))
+        .isLessThan(2 * CALLS + 65);
+
+    answerFor(2, first::save);
+    updates.forEach(update -> assertSaved(update, 10));
+  }
+
+  @Test
+  void aClientThatIsTooSlowForItsGrantsTakesFewer() {
+    update();
+    loop.lagBy(Duration.ofSeconds(1));
+
+    assertThat(answerFor(5, this::grantAndFence)).isLessThan(5 * CALLS);
+  }
+
+  @Test
+  void fencedCommitsHoldNothingBackWhileTheClientKeepsUp() {
+    update();
+    first.takeAll().forEach(this::grantAndFence);
+
+    first.takeAll().forEach(this::grantAndFence);
+
+    assertThat(first.takeAll()).filteredOn(Request::hasLock).hasSize(CALLS);
+  }
+
+  @Test
+  void whatPiledUpInAnOutageWaitsUntilTheNewLeaderServes() {
+    read();
+    answerFor(3, read -> first.failCopy(read, Code.NO_QUORUM));
+
+    third.announce(second.leading(2));
+    second.takeAll().forEach(probe -> second.failCopy(probe, Code.NOT_LEADER));
+    second.announceLeading(2);
+
+    List<Request> probes = second.takeAll();
+    assertThat(probes).hasSize(1);
+    second.read(probes.get(0));
+    assertThat(second.takeAll()).hasSize(CALLS);
+  }
+
+  @Test
+  void theQueueAfterAnOutageIsWaitedOutForAsLongAsItsCallsHaveTime() {
+    List<CompletableFuture<EntityRecord>> reads = read();
+    answerFor(3, read -> first.failCopy(read, Code.NO_QUORUM));
+    first.announceLeading(2);
+
+    answerFor(18, first::refuseAsOverloaded);
+    answerFor(6, first::read);
+
+    assertThat(reads).allMatch(read -> read.isDone() && read.join().version() == 0);
+  }
+
+  @Test
+  void inALongOutageAllNodesTogetherAreProbedOnceASecond() {
+    splitInto(24);
+    read();
+    int probes = 0;
+    for (int step = 0; step < 2_000; step++) {
+      for (ScriptedNode node : nodes) {
+        List<Request> requests = node.takeAll();
+        requests.forEach(read -> node.failCopy(read, Code.NO_QUORUM));
+        probes += step < 1_000 ? 0 : requests.size();
+      }
+      loop.advance(Duration.ofMillis(10));
+    }
+
+    assertThat(probes).isBetween(8, 12);
+  }
+
+  @Test
   void shardsWithoutALeaderShareTheirProbes() {
     splitInto(24);
     read();
@@ -226,6 +334,20 @@ class ThrottleTest extends ScriptedCluster {
       first.announce(
           first.leading(1).toBuilder().setShard(1 + i).setFrom(KeyHash.SPACE / shards * i).build());
     }
+  }
+
+  private void grantAndFence(Request request) {
+    if (request.hasLock()) {
+      first.grant(request, 10, 1);
+    } else if (request.hasCommit()) {
+      first.refuseForGood(request, Code.FENCED);
+    }
+  }
+
+  private List<CompletableFuture<Result>> update() {
+    return IntStream.range(0, CALLS)
+        .mapToObj(call -> client.updateAsync("other/" + call, ScriptedCluster::noteVersion))
+        .toList();
   }
 
   private void overload() {

@@ -107,6 +107,38 @@ class UnknownPartTest extends ScriptedCluster {
     return Change.put("billing", record.part("lab").orElse("0"));
   }
 
+  @Test
+  void callersShareAGrantOnlyIfTheyWantTheSamePartsAndNoneWaitsForAnother() {
+    Options narrow = client.options().withOnly("pharmacy");
+    var reader = client.updateAsync(PATIENT, narrow, UnknownPartTest::copyLab);
+    var writer = client.updateAsync(PATIENT, narrow, record -> Change.put("lab", "1"));
+    var unused = client.updateAsync(PATIENT, ScriptedCluster::noteVersion);
+    Request lock = first.expect(LOCK);
+    assertThat(first.expect(LOCK).getLock().hasOnly()).isFalse();
+    Granted.Builder granted = Granted.newBuilder().setToken(10).setTokens(64).setLeaseMs(2_000);
+    granted.getRecordBuilder().setOnly(lock.getLock().getOnly());
+    first.answer(lock, Response.newBuilder().setGranted(granted));
+    first.save(first.expect(COMMIT));
+
+    assertThat(lock.getLock().getOnly().getDatabasesList()).containsExactly("pharmacy");
+    assertThat(failureOf(reader)).isInstanceOf(UnknownPartException.class);
+    assertSaved(writer, 10);
+  }
+
+  @Test
+  void twoActorsShareNoGrantAndEachCommitNamesItsOwn() {
+    var unused =
+        client.updateAsync(
+            PATIENT, client.options().withActor("ann"), ScriptedCluster::noteVersion);
+    unused =
+        client.updateAsync(
+            PATIENT, client.options().withActor("bob"), ScriptedCluster::noteVersion);
+    assertThat(first.expect(LOCK).getActor()).isEqualTo("ann");
+    first.grantNext(10);
+
+    assertThat(first.expect(COMMIT).getActor()).isEqualTo("bob");
+  }
+
   private void grantWithoutLab() {
     Request lock = first.expect(LOCK);
     assertThat(lock.getAllowUnknownParts()).isTrue();

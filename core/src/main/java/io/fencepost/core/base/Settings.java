@@ -27,7 +27,7 @@ import io.fencepost.protocol.Limits;
  *     its other receipts that hold parts; 0 takes a share of the disk
  * @param retainMillis how long a node keeps an update after its database has confirmed it
  * @param retainBudgetBytes what those may take on a node's disk; 0 takes a share of it
- * @param snapshotBytes how much log is written between two snapshots
+ * @param snapshotBytes the most log that is written between two snapshots
  * @param storeMemoryBytes what a node's records and tables may take outside the heap; 0 takes a
  *     share of the machine
  * @param suspendAfterMillis of a voter's silence, after which its groups do without its vote

@@ -14,7 +14,9 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.GiveUp;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeyHash;
+import io.fencepost.protocol.KeysPage;
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.ListKeysRequest;
 import io.fencepost.protocol.ListLossesRequest;
 import io.fencepost.protocol.LossPage;
 import io.fencepost.protocol.ParkedChain;
@@ -190,6 +192,15 @@ public final class Expectations {
     List<QueueEntry> line = queue.line().between(0, queue.line().end());
     CompletableFuture<ParkedPage> answer = promise();
     ports.fetchers().run(() -> Stakes.addTo(page, queue, line), found -> fulfil(answer, found));
+    return answer;
+  }
+
+  /** A majority confirms this leader first, so that no entity which was saved before is missing. */
+  public CompletableFuture<KeysPage> keys(ListKeysRequest request) {
+    requireOwned(request.getFrom().getHash());
+    KeyScan scan = new KeyScan(request, state);
+    CompletableFuture<KeysPage> answer = promise();
+    ports.log().confirm(term, () -> ports.fetchers().run(scan::run, it -> fulfil(answer, it)));
     return answer;
   }
 

@@ -10,6 +10,7 @@ import io.fencepost.protocol.OwnStatements;
 import io.fencepost.protocol.ReadScope;
 import io.fencepost.protocol.Withheld;
 import io.fencepost.protocol.WithheldFields;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,16 +46,13 @@ record ReadOverlay(OwnStatements statements, Optional<Withheld> withheld) {
             .filter(it -> !it.getValue().isNull() && !row.has(it.getKey()))
             .map(Map.Entry::getKey)
             .toList();
-    ReadScope scope = ReadScope.of(statements, path, given, missing);
+    ReadScope scope = scopeOf(path, given, missing);
     if (scope == ReadScope.WHOLE_VALUE) {
       return row;
     }
     if (scope == ReadScope.UNKNOWN && !missing.isEmpty()) {
       checkArgument(withheld.isPresent(), UNCLEAR);
-      Set<Integer> neverGiven = Set.copyOf(withheld.get().getFieldsList());
-      missing.stream()
-          .filter(name -> !neverGiven.contains(WithheldFields.hashOf(below(path, name))))
-          .forEach(ours::remove);
+      missing.stream().filter(name -> !isNeverGiven(below(path, name))).forEach(ours::remove);
     }
     given.forEach(name -> ours.set(name, lay(below(path, name), ours.path(name), row.get(name))));
     return ours;
@@ -71,7 +69,22 @@ record ReadOverlay(OwnStatements statements, Optional<Withheld> withheld) {
         || withheld
             .filter(it -> !it.getArraysList().contains(WithheldFields.hashOf(path)))
             .isPresent()
-        || ReadScope.of(statements, path, given, missing) == ReadScope.WHOLE_VALUE;
+        || scopeOf(path, given, missing) == ReadScope.WHOLE_VALUE;
+  }
+
+  /** A statement may take a whole value and store only some of it, as its reading then shows. */
+  private ReadScope scopeOf(
+      List<String> path, Collection<String> given, Collection<String> missing) {
+    ReadScope scope = ReadScope.of(statements, path, given, missing);
+    boolean withholds =
+        withheld.filter(it -> !it.equals(Withheld.getDefaultInstance())).isPresent();
+    return scope == ReadScope.WHOLE_VALUE && withholds ? ReadScope.UNKNOWN : scope;
+  }
+
+  private boolean isNeverGiven(List<String> field) {
+    return withheld
+        .filter(it -> it.getFieldsList().contains(WithheldFields.hashOf(field)))
+        .isPresent();
   }
 
   /** The database cannot have removed a field that no statement gives it. */
@@ -81,8 +94,10 @@ record ReadOverlay(OwnStatements statements, Optional<Withheld> withheld) {
             it -> {
               List<String> field = below(path, it.getKey());
               return it.getValue().isNull()
-                  || ReadScope.isStoredWhole(statements, field)
-                  || (it.getValue().isObject() && wasAllStored(field, it.getValue()));
+                  || (ReadScope.isStoredWhole(statements, field) && !isNeverGiven(field))
+                  || (it.getValue().isObject()
+                      && !isNeverGiven(field)
+                      && wasAllStored(field, it.getValue()));
             });
   }
 

@@ -28,10 +28,11 @@ record RepairPlan(Pair pair, NextUpdate next, Database database, CompareRequest 
    * and the row that those should find can no longer be made.
    */
   Optional<Repair> resuming() {
-    if (next.firstEvents().isEmpty() || (hasLostOnlyItsToken() && next.update().isPresent())) {
+    Optional<QueueEntry> first = next.firstEvents().or(this::deletionOfLostRow);
+    if (first.isEmpty() || (hasLostOnlyItsToken() && next.update().isPresent())) {
       return Optional.of(resumingFromRow());
     }
-    QueueEntry events = next.firstEvents().get();
+    QueueEntry events = first.get();
     // Without values, a database takes no second write under one token.
     boolean needsNewToken = pair.is(Standing.AHEAD) && !pair.hasValue();
     long token = Math.max(pair.held() + (needsNewToken ? 1 : 0), events.previous());
@@ -72,6 +73,13 @@ record RepairPlan(Pair pair, NextUpdate next, Database database, CompareRequest 
     return hasEvents()
         ? leavingTo(update, Manner.DECIDES, passed)
         : setting(update.value(), update.token(), Optional.empty(), passed);
+  }
+
+  /** Its events run before it, and so need the row that it deletes. */
+  private Optional<QueueEntry> deletionOfLostRow() {
+    return next.update()
+        .filter(it -> wentBack() && it.value().isEmpty() && !it.events().isEmpty())
+        .filter(it -> next.before().updates() == 0);
   }
 
   private boolean hasEvents() {

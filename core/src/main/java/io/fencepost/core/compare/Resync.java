@@ -6,6 +6,7 @@ import io.fencepost.protocol.CompareRequest.Deletions;
 import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.MappedColumns;
 import java.util.List;
 import java.util.Optional;
 
@@ -99,8 +100,10 @@ public record Resync(CompareRequest request, Database database) {
       return false;
     }
     Database.Builder earlier = database.toBuilder();
-    row.getUnwrittenColumnsList()
-        .forEach(earlier.getJdbcBuilder().getColumnsBuilder()::removeFields);
+    earlier
+        .getJdbcBuilder()
+        .setColumns(
+            MappedColumns.without(database.getJdbc().getColumns(), row.getUnwrittenColumnsList()));
     try {
       return pair.holds(
           RowOverlay.of(earlier.build(), part, row.getValue(), List.of(), Optional.empty()));

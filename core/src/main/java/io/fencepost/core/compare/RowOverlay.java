@@ -14,6 +14,7 @@ import io.fencepost.core.base.Json;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.JsonTrees;
+import io.fencepost.protocol.MappedList;
 import io.fencepost.protocol.OwnStatements;
 import io.fencepost.protocol.ReadScope;
 import io.fencepost.protocol.Withheld;
@@ -59,14 +60,15 @@ public final class RowOverlay {
     try {
       JsonNode theirs = treeOf(row);
       JsonNode ours = treeOf(part);
-      List<JsonPointer> fields = new ArrayList<>();
-      mapped.forEach(
-          (column, field) -> {
-            boolean erases = isAbsent(theirs.at(field)) && !isAbsent(ours.at(field));
-            if (!erases || !unwritten.contains(column)) {
-              fields.add(field);
-            }
-          });
+      List<JsonPointer> fields = spokenFor(mapped, ours, theirs, unwritten::contains);
+      for (MappedList list : MappedList.allOf(options.getColumns())) {
+        JsonNode rows = theirs.at(list.field());
+        boolean wasNeverWritten = rows.isEmpty() && unwritten.contains(list.nameOfKey());
+        if (rows.isContainerNode() && !wasNeverWritten) {
+          layElements(list, ours.at(list.field()), rows, unwritten);
+          fields.add(list.field());
+        }
+      }
       JsonNode kept =
           options.hasColumns()
               ? lay(ours, theirs, fields)
@@ -76,6 +78,44 @@ public final class RowOverlay {
       throw new IllegalArgumentException(
           "Its part repeats a name, or is too large to be taken apart, so the fields that its row lacks cannot be kept.",
           unreadable);
+    }
+  }
+
+  /** The fields of those columns, but for any that a column which was never written would erase. */
+  private static List<JsonPointer> spokenFor(
+      Map<String, JsonPointer> mapped,
+      JsonNode ours,
+      JsonNode theirs,
+      Predicate<String> isUnwritten) {
+    List<JsonPointer> fields = new ArrayList<>();
+    mapped.forEach(
+        (column, field) -> {
+          boolean erases = isAbsent(theirs.at(field)) && !isAbsent(ours.at(field));
+          if (!erases || !isUnwritten.test(column)) {
+            fields.add(field);
+          }
+        });
+    return fields;
+  }
+
+  /**
+   * A child row speaks only for the mapped fields of its element, and says nothing of its place. So
+   * this puts the part's order, and its elements' other fields, into the list of rows.
+   */
+  private static void layElements(
+      MappedList list, JsonNode saved, JsonNode rows, Collection<String> unwritten) {
+    Map<String, JsonPointer> mapped =
+        Maps.filterKeys(list.fields(), column -> !column.equals(list.mapping().getKeyColumn()));
+    Predicate<String> isUnwritten = column -> unwritten.contains(list.nameOf(column));
+    JsonNode merged =
+        list.withKeysOf(
+            rows,
+            saved,
+            (ours, theirs) -> lay(ours, theirs, spokenFor(mapped, ours, theirs, isUnwritten)));
+    if (rows instanceof ArrayNode array && merged instanceof ArrayNode elements) {
+      array.removeAll().addAll(elements);
+    } else if (rows instanceof ObjectNode object && merged instanceof ObjectNode elements) {
+      object.removeAll().setAll(elements);
     }
   }
 

@@ -35,8 +35,14 @@ final class CommitOrder implements Lender.Source {
   /** Under an operator's cap, a loan has this share of a second's updates. */
   private static final int LOANS_A_SECOND = 10;
 
-  /** Once its oldest update has waited this long, live ones may go out of turn. */
-  private static final long BEHIND_MILLIS = 500;
+  /** Once an update has been the oldest for this long, live ones may go out of turn. */
+  private static final long STUCK_MILLIS = 500;
+
+  /**
+   * So may they once the oldest is this old. An order that is less late, and moves, recovers sooner
+   * if it has the database to itself. See journal/ward-at-the-peak.md.
+   */
+  private static final long BEHIND_MILLIS = 1_000;
 
   /** A merger asks again well within this time. */
   private static final long KEPT_READ_MILLIS = 200;
@@ -90,6 +96,11 @@ final class CommitOrder implements Lender.Source {
   /** By the queue's time, when the oldest update was committed that waited at the last look. */
   private long oldestMillis = Long.MAX_VALUE;
 
+  // The time of the oldest update, as isBehind last saw it, and since when that has been the
+  // oldest.
+  private long frontMillis = Long.MAX_VALUE;
+  private long frontSinceMillis = Long.MAX_VALUE;
+
   private long wantsToReadUntilMillis;
   private boolean gathering;
   private @Nullable Blocked blocked;
@@ -130,7 +141,13 @@ final class CommitOrder implements Lender.Source {
         Math.min(
             allIsDue ? queue.oldestMillis().orElse(Long.MAX_VALUE) : oldestMillis,
             first == null ? Long.MAX_VALUE : first.timeMillis());
-    return agenda != null && oldest < times.log().queueTimeMillis() - BEHIND_MILLIS;
+    long nowMillis = times.log().queueTimeMillis();
+    if (oldest != frontMillis) {
+      frontSinceMillis = frontMillis == Long.MAX_VALUE ? oldest : Math.max(oldest, nowMillis);
+      frontMillis = oldest;
+    }
+    return agenda != null
+        && (oldest < nowMillis - BEHIND_MILLIS || frontSinceMillis < nowMillis - STUCK_MILLIS);
   }
 
   /** Whether a loan had to wait for another's read. No further one may begin before it. */

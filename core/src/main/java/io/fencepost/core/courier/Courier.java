@@ -18,6 +18,7 @@ import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -62,6 +63,7 @@ public final class Courier {
   private final Settings settings;
   private final Ports ports;
   private final ProgressLog log;
+  private final BooleanSupplier isYetToNoteServer;
   private final SentTokens sentTokens;
   private final Chains chains;
   private final RestoreDetector restoreDetector;
@@ -114,7 +116,9 @@ public final class Courier {
       Settings settings,
       Ports ports,
       ProgressLog log,
-      FetchBudget fetchBudget) {
+      FetchBudget fetchBudget,
+      BooleanSupplier isYetToNoteServer) {
+    this.isYetToNoteServer = isYetToNoteServer;
     this.queue = queue;
     this.settings = settings;
     this.ports = ports;
@@ -135,7 +139,7 @@ public final class Courier {
     catchUp = new CatchUp(queue, chains, pace, ports, fetchBudget, this::sendFetched);
     fetchBudget.add(catchUp);
     CommitTimes times = new CommitTimes(ports.otherShards(), log);
-    holders = new Holders(queue, ports.nanoClock());
+    holders = new Holders(queue, deliveryProgress, ports.nanoClock());
     order =
         new CommitOrder(queue, chains, pace, times, ports.fetchers(), holders, new OrderOwner());
     fastLane = new FastLane(chains, order);
@@ -639,6 +643,7 @@ public final class Courier {
     @Override
     public boolean mayLend() {
       return (fenceSetup.isOver() || queue.count() == 0)
+          && !isYetToNoteServer.getAsBoolean()
           && !inFlight.contains(Batch.Kind.USUAL)
           && !inFlight.contains(Batch.Kind.REPEAT);
     }

@@ -79,9 +79,9 @@ final class DeliveryProgress {
     return queue.bytes() - untrimmedBytes;
   }
 
-  /** Whether something was confirmed or parked since the last flush. */
+  /** Whether something was confirmed, has failed or was parked since the last flush. */
   boolean hasNews() {
-    return draftEntries > 0 || !named.isEmpty();
+    return draftEntries > 0 || !named.isEmpty() || draft.getFailingSinceMsCount() > 0;
   }
 
   /** Runs the action once all that has been flushed is replayed. */
@@ -130,6 +130,18 @@ final class DeliveryProgress {
     draftBytes += entry.bytes();
     untrimmedEntries++;
     untrimmedBytes += entry.bytes();
+  }
+
+  /**
+   * Notes that the update has failed. Returns how long ago it first did, be it in another reign.
+   */
+  long failingForNanos(QueueEntry entry) {
+    long nowMillis = log.queueTimeMillis();
+    long sinceMillis = queue.setbacks().sinceMillis(entry.token(), nowMillis);
+    if (sinceMillis == nowMillis) {
+      draft.putFailingSinceMs(entry.token(), nowMillis);
+    }
+    return (nowMillis - sinceMillis) * 1_000_000;
   }
 
   /** A deposed leader may get this far, but its record never reaches the log. */

@@ -14,6 +14,9 @@ final class FastLane {
 
   private static final long REST_NANOS = 100_000_000;
 
+  /** After a shorter batch it rests, since mere transactions would keep the database busy. */
+  private static final int WRITES_WORTH_HASTE = 300;
+
   private final Chains chains;
   private final CommitOrder order;
   private long closedUntilNanos = Long.MIN_VALUE;
@@ -52,7 +55,7 @@ final class FastLane {
    */
   void ended(Batch batch, List<Answer> answers, long nowNanos) {
     order.strikeConfirmed(batch);
-    if (answers.isEmpty() || !answers.stream().allMatch(FastLane::isFinal)) {
+    if (answers.size() < WRITES_WORTH_HASTE || !answers.stream().allMatch(FastLane::isFinal)) {
       restsUntilNanos = nowNanos + REST_NANOS;
     }
     Chain stopped = null;

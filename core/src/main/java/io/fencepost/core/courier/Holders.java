@@ -28,12 +28,14 @@ final class Holders {
       long token, long previous, String message, long sinceNanos, long lastNanos) {}
 
   private final ApplyQueue queue;
+  private final DeliveryProgress deliveryProgress;
   private final LongSupplier nanoClock;
   private final Map<String, Holder> holders = new LinkedHashMap<>();
   private List<String> held = List.of();
 
-  Holders(ApplyQueue queue, LongSupplier nanoClock) {
+  Holders(ApplyQueue queue, DeliveryProgress deliveryProgress, LongSupplier nanoClock) {
     this.queue = queue;
+    this.deliveryProgress = deliveryProgress;
     this.nanoClock = nanoClock;
   }
 
@@ -98,7 +100,10 @@ final class Holders {
       return answer.toBuilder().setVerdict(Answer.Verdict.FAILED).clearWaits().build();
     }
     Holder before = holders.get(entry.entity());
-    long since = before != null && before.token == entry.token() ? before.sinceNanos : nowNanos;
+    long since =
+        before != null && before.token == entry.token()
+            ? before.sinceNanos
+            : nowNanos - deliveryProgress.failingForNanos(entry);
     holders.put(
         entry.entity(),
         new Holder(entry.token(), entry.previous(), answer.getMessage(), since, nowNanos));

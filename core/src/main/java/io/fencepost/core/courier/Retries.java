@@ -72,7 +72,8 @@ final class Retries {
         chains.leftOpen(chain);
       }
     } else if (setAside.size() < MAX_SET_ASIDE) {
-      chains.setAside(chain, new Chain.Setback(entry.token(), nowNanos()));
+      long sinceNanos = nowNanos() - deliveryProgress.failingForNanos(entry);
+      chains.setAside(chain, new Chain.Setback(entry.token(), sinceNanos));
       setAside.add(chain);
       restNanos = LEAST_REST_NANOS;
       nextNanos = Math.min(nextNanos, nowNanos() + restNanos);

@@ -2,6 +2,7 @@ package io.fencepost.core.patch;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Failures;
+import io.fencepost.core.request.Chronicle;
 import io.fencepost.core.request.PartCheck;
 import io.fencepost.core.request.StepEvents;
 import io.fencepost.core.state.RecordDraft;
@@ -12,6 +13,7 @@ import io.fencepost.protocol.Event;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Part;
+import io.fencepost.protocol.PartNames;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Saved;
 import io.fencepost.protocol.Step;
@@ -52,14 +54,17 @@ public final class PatchTurn {
 
   private final Map<String, Integer> databaseIds;
   private final PartCheck check;
+  private final Chronicle chronicle;
   private final RecordDraft record;
   private final long baseVersion;
   private final List<Result> results = new ArrayList<>();
   private long bytes;
   private long effortBytes;
 
-  private PatchTurn(StoredRecord base, Map<String, Integer> databaseIds, PartCheck check) {
+  private PatchTurn(
+      StoredRecord base, Map<String, Integer> databaseIds, PartCheck check, Chronicle chronicle) {
     this.check = check;
+    this.chronicle = chronicle;
     this.databaseIds = databaseIds;
     record = new RecordDraft(base);
     baseVersion = base.getVersion();
@@ -71,8 +76,9 @@ public final class PatchTurn {
       List<Patch> patches,
       long firstToken,
       Map<String, Integer> databaseIds,
-      PartCheck check) {
-    PatchTurn turn = new PatchTurn(base, databaseIds, check);
+      PartCheck check,
+      Chronicle chronicle) {
+    PatchTurn turn = new PatchTurn(base, databaseIds, check, chronicle);
     for (int n = 0; n < patches.size() && !turn.isFull(Effort.MAX_BYTES); n++) {
       Effort effort = new Effort(Effort.MAX_BYTES);
       turn.results.add(turn.apply(patches.get(n), firstToken + n, effort));
@@ -87,8 +93,9 @@ public final class PatchTurn {
       List<Patch> patches,
       long firstToken,
       Map<String, Integer> databaseIds,
-      PartCheck check) {
-    PatchTurn turn = new PatchTurn(base, databaseIds, check);
+      PartCheck check,
+      Chronicle chronicle) {
+    PatchTurn turn = new PatchTurn(base, databaseIds, check, chronicle);
     for (int n = 0; n < patches.size() && !turn.isFull(CHEAP_TURN_BYTES); n++) {
       Effort effort = new Effort(CHEAP_PATCH_BYTES - patches.get(n).getSerializedSize());
       Result result = turn.apply(patches.get(n), firstToken + n, effort);
@@ -138,7 +145,7 @@ public final class PatchTurn {
           "The entity's version was " + record.version() + ". Read it again, and decide anew.");
     }
     Step.Builder step = Step.newBuilder().setToken(token);
-    Saved.Builder saved = Saved.newBuilder().setVersion(token);
+    Saved.Builder saved = Saved.newBuilder();
     long recordBytes = record.bytes();
     long stepBytes = 0;
     for (Part part : patch.getPartsList()) {
@@ -163,7 +170,7 @@ public final class PatchTurn {
         return TOO_LARGE;
       }
       step.addParts(link(database).setValue(after));
-      if (patch.getReturnParts()) {
+      if (patch.getReturnParts() && !patch.hasOnly()) {
         saved.addParts(Part.newBuilder().setDatabase(part.getDatabase()).setValue(after));
       }
     }
@@ -175,12 +182,29 @@ public final class PatchTurn {
       StepEvents.add(step, database, event, () -> link(database));
       stepBytes += event.getSerializedSize();
     }
-    if (step.getPartsCount() == 0) {
-      return new Result(
-          Step.getDefaultInstance(), saved.setVersion(record.version()).build(), null);
+    if (chronicle.isTooLarge(stepBytes)) {
+      return Result.refused(Code.TOO_LARGE, Chronicle.TOO_LARGE.getDetail());
     }
+    stepBytes += chronicle.addTo(step, this::link);
     step.getPartsList().forEach(part -> record.put(token, part));
     bytes += stepBytes;
-    return new Result(step.build(), saved.build(), null);
+    if (patch.hasOnly()) {
+      addWanted(patch.getOnly(), saved);
+    }
+    return new Result(
+        step.getPartsCount() == 0 ? Step.getDefaultInstance() : step.build(),
+        saved.setVersion(record.version()).build(),
+        null);
+  }
+
+  private void addWanted(PartNames only, Saved.Builder saved) {
+    saved.setOnly(only);
+    for (String database : only.getDatabasesList()) {
+      ByteString value = record.value(databaseIds.getOrDefault(database, 0));
+      if (!value.isEmpty()) {
+        saved.addParts(Part.newBuilder().setDatabase(database).setValue(value));
+        bytes += value.size();
+      }
+    }
   }
 }

@@ -3,9 +3,9 @@ package io.fencepost.core.port;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptEntries;
+import io.fencepost.protocol.KeptOutline;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * The updates that databases have confirmed lately. They are no part of a shard's state: any
@@ -25,6 +25,25 @@ public interface KeptUpdates {
    */
   record Listing(List<Listed> blocks, List<String> silent) {}
 
+  /** A block's updates. Any thread may ask for them. */
+  interface Trimmed {
+    /** It is called once at most, and gives none if they can no longer be read. */
+    KeptEntries entries();
+
+    /**
+     * For each update, the {@link #replayingIndex} at which it was queued. If this is empty, {@link
+     * #entries} must be called. Otherwise those log entries and the {@link #outline} will do.
+     */
+    long[] logIndexes();
+
+    KeptOutline outline();
+  }
+
+  /** Of the log entry that is being replayed, or 0 if there is no use for that. */
+  default long replayingIndex() {
+    return 0;
+  }
+
   /** Replay asks before each {@link #keep}, and otherwise leaves a gap. It never waits. */
   default boolean hasRoom() {
     return false;
@@ -34,9 +53,8 @@ public interface KeptUpdates {
    * For replay, on every replica.
    *
    * @param bytes about what the entries take
-   * @param entries is called once, on any thread. It gives none if they can no longer be read
    */
-  default void keep(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {}
+  default void keep(KeptBlock block, long bytes, Trimmed trimmed) {}
 
   /**
    * For a leader: what all the nodes keep of a range, including all that this replica has replayed.

@@ -34,6 +34,16 @@ public class MemoryTables implements Storage {
   }
 
   @Override
+  public long recordVersion(byte[] key) {
+    try {
+      return StoredRecord.parseFrom(rows(Table.RECORDS).getOrDefault(key, new byte[0]))
+          .getVersion();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
   public void put(Table table, byte[] key, byte[] value) {
     rows(table).put(key, value);
   }
@@ -43,12 +53,8 @@ public class MemoryTables implements Storage {
   public boolean amend(
       byte[] key, long baseVersion, long version, byte[] change, UnaryOperator<byte[]> fold) {
     byte[] before = rows(Table.RECORDS).getOrDefault(key, new byte[0]);
-    try {
-      if (StoredRecord.parseFrom(before).getVersion() != baseVersion) {
-        return false;
-      }
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException(e);
+    if (recordVersion(key) != baseVersion) {
+      return false;
     }
     byte[] joined = Bytes.concat(before, change);
     put(Table.RECORDS, key, version % 3 == 0 || joined.length > 4096 ? fold.apply(joined) : joined);

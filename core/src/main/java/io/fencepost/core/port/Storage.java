@@ -46,6 +46,9 @@ public interface Storage {
     return () -> values;
   }
 
+  /** A record's version, or 0 if it has none. It reads no file. */
+  long recordVersion(byte[] key);
+
   void put(Table table, byte[] key, byte[] value);
 
   /**

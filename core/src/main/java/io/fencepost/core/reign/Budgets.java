@@ -7,6 +7,7 @@ import io.fencepost.core.state.ApplyQueues;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.HistoryEvents;
 import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -139,7 +140,9 @@ final class Budgets {
         "The backlog for '"
             + queue.database().getName()
             + "' has used up its disk budget, so nothing was written. Bring that database back,"
-            + " or leave it out of the update.");
+            + (HistoryEvents.goTo(queue.database())
+                ? " or remove it, since it receives every update."
+                : " or leave it out of the update."));
   }
 
   long bytesFor(ApplyQueue queue) {

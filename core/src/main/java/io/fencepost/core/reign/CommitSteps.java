@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Json;
+import io.fencepost.core.request.Chronicle;
 import io.fencepost.core.request.StepEvents;
 import io.fencepost.core.state.ApplyQueues;
 import io.fencepost.protocol.Commit;
@@ -21,10 +22,12 @@ import java.util.Map;
 final class CommitSteps {
   private final Grant grant;
   private final ApplyQueues queues;
+  private final Chronicle chronicle;
   private final Map<Integer, Long> written = new HashMap<>();
   private final Map<Integer, Boolean> hasValue = new HashMap<>();
 
-  CommitSteps(Grant grant, ApplyQueues queues) {
+  CommitSteps(Grant grant, ApplyQueues queues, Chronicle chronicle) {
+    this.chronicle = chronicle;
     this.grant = grant;
     this.queues = queues;
   }
@@ -45,6 +48,7 @@ final class CommitSteps {
         int database = idOf(event.getDatabase());
         StepEvents.add(step, database, event, () -> link(database, token));
       }
+      chronicle.addTo(step, database -> link(database, token));
       steps.add(step.build());
     }
     return steps;

@@ -3,6 +3,7 @@ package io.fencepost.core.reign;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.reign.AcceptedWrites.Write;
 import io.fencepost.core.request.Call;
+import io.fencepost.core.request.Chronicle;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.RecordDraft;
@@ -27,12 +28,15 @@ final class Commits {
   private final Context reign;
   private final Grants grants;
   private final Previews previews;
+  private final Chronicle chronicle;
   private int accepted;
 
   Commits(Context reign, Grants grants, Previews previews) {
     this.previews = previews;
     this.reign = reign;
     this.grants = grants;
+    chronicle =
+        new Chronicle(reign.state().queues().all().stream().map(ApplyQueue::database).toList());
   }
 
   void commit(Call call) {
@@ -93,7 +97,16 @@ final class Commits {
         return;
       }
     }
-    List<Step> steps = new CommitSteps(grant, reign.state().queues()).of(commit);
+    if (chronicle.isTooLarge(call.bytes())) {
+      call.fail(Chronicle.TOO_LARGE);
+      return;
+    }
+    String history = chronicle.database();
+    if (history != null && isRefused(call, grant, history)) {
+      return;
+    }
+    List<Step> steps = new CommitSteps(grant, reign.state().queues(), chronicle).of(commit);
+    steps.replaceAll(call::signed);
     if (overfillsRecord(call, grant, steps)) {
       call.fail(Outcomes.RECORD_TOO_LARGE);
     } else if (reign.proposals().isFull()) {
@@ -111,6 +124,15 @@ final class Commits {
       return true;
     }
     for (Part part : update.getPartsList()) {
+      Failure notAPart = chronicle.refusalOfPartFor(part.getDatabase());
+      if (notAPart != null && !isDecision(call, grant, part.getDatabase())) {
+        call.fail(notAPart);
+        return true;
+      }
+      if (grant.hiddenParts.contains(part.getDatabase())) {
+        call.fail(Outcomes.hiddenPart(part.getDatabase()));
+        return true;
+      }
       if (isRefused(call, grant, part.getDatabase())) {
         return true;
       }
@@ -135,12 +157,17 @@ final class Commits {
     }
     Failure full = reign.budgets().refusalOf(queue, call.entity());
     // An operator's decision is what lets a parked entity's backlog go.
-    if (full == null || queue.repairNotes().decisions(call.entity(), 0).contains(grant.token)) {
+    if (full == null || isDecision(call, grant, database)) {
       return false;
     }
     grants.revoke(grant);
     refuseForGood(call, full);
     return true;
+  }
+
+  private boolean isDecision(Call call, Grant grant, String database) {
+    ApplyQueue queue = reign.state().queues().named(database);
+    return queue != null && queue.repairNotes().decisions(call.entity(), 0).contains(grant.token);
   }
 
   private boolean overfillsRecord(Call call, Grant grant, List<Step> steps) {

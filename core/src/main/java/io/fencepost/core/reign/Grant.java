@@ -23,6 +23,9 @@ final class Grant {
   /** Its holder was not shown these, and so may not replace them. */
   final List<String> unknownParts;
 
+  /** Nor these, which it asked for and may not read. It may still send them events. */
+  final List<String> hiddenParts;
+
   /** Further commits with this token that arrived while the first was in flight. */
   final List<Call> copies = new ArrayList<>();
 
@@ -46,7 +49,8 @@ final class Grant {
     this.tokens = tokens;
     this.leaseMillis = leaseMillis;
     this.grantedNanos = grantedNanos;
-    unknownParts = base.record().getUnknownPartsList();
+    unknownParts = base.importing();
+    hiddenParts = base.record().getHiddenPartsList();
     baseVersion = base.record().getVersion();
     baseBytes = base.valueBytes();
     baseTokens = base.tokens();

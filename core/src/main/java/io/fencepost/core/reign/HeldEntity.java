@@ -2,8 +2,10 @@ package io.fencepost.core.reign;
 
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Call;
+import io.fencepost.core.rights.PartFilter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.HistoryEvents;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.RowWait;
@@ -56,17 +58,19 @@ final class HeldEntity {
     return waits;
   }
 
-  Prospect prospectOf(Call call, List<Adopter> adopters) {
+  Prospect prospectOf(Call call, PartFilter filter, List<Adopter> adopters) {
     List<Adopter> awaited = new ArrayList<>();
     List<Database> unseen = new ArrayList<>();
     for (Adopter adopter : adopters) {
       Adoption adoption = heard.get(adopter);
-      boolean needed = needs(call, adopter.database());
+      boolean needed = needs(call, filter, adopter.database());
       if (adoption == null && (needed || !adopter.isAway())) {
         awaited.add(adopter);
       } else if (adoption != null && adoption.leavesPartUnknown() && needed) {
         Failure why =
-            call.request().hasCommit() ? Outcomes.TOO_OLD : refusal(adopter.database(), adoption);
+            call.request().hasCommit()
+                ? Outcomes.TOO_OLD
+                : refusal(adopter.database(), adoption, filter);
         return new Prospect(why, List.of(), List.of());
       } else if (adoption == null || adoption.leavesPartUnknown()) {
         unseen.add(adopter.database());
@@ -76,14 +80,18 @@ final class HeldEntity {
   }
 
   /** A patch that demands a new entity asks whether any database has a row. */
-  private static boolean needs(Call call, Database database) {
+  private static boolean needs(Call call, PartFilter filter, Database database) {
     Request request = call.request();
+    if (HistoryEvents.goTo(database)) {
+      // Every update names it, and none has a part there.
+      return !request.hasRead();
+    }
     if (request.hasCommit()) {
       return request.getCommit().getUpdatesList().stream()
           .anyMatch(it -> names(it, database.getName()));
     }
     Patch patch = request.getPatch();
-    return !request.getAllowUnknownParts()
+    return (!request.getAllowUnknownParts() && filter.shows(database.getName()))
         || (patch.hasIfVersion() && patch.getIfVersion() == 0)
         || call.patchedDatabases().contains(database.getName());
   }
@@ -93,12 +101,14 @@ final class HeldEntity {
         || update.getEventsList().stream().anyMatch(it -> it.getDatabase().equals(database));
   }
 
-  private static Failure refusal(Database database, Adoption adoption) {
+  private static Failure refusal(Database database, Adoption adoption, PartFilter filter) {
     boolean needsRepair =
         adoption.kind() == Adoption.Kind.UNFIT && !adoption.equals(Adoption.UNREADABLE);
     return Failures.busy(
         "'%s' is being imported, and this entity's row has to be adopted first. %s%s"
             .formatted(
-                database.getName(), adoption.why(), needsRepair ? " Repair the row there." : ""));
+                database.getName(),
+                filter.shows(database.getName()) ? adoption.why() : "",
+                needsRepair ? " Repair the row there." : ""));
   }
 }

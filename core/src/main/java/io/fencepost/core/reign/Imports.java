@@ -178,7 +178,8 @@ final class Imports {
       }
       return;
     }
-    HeldEntity.Prospect prospect = entity.prospectOf(call, adopters);
+    HeldEntity.Prospect prospect =
+        entity.prospectOf(call, reign.state().rights().filterFor(call.request()), adopters);
     if (prospect.refusal() != null) {
       call.fail(prospect.refusal());
     } else if (prospect.awaited().isEmpty()) {

@@ -49,6 +49,13 @@ final class Outcomes {
             .formatted(database));
   }
 
+  static Failure hiddenPart(String database) {
+    return Failures.ofThisCopy(
+        Code.UNKNOWN_PART,
+        "This grant was not shown the part for '%s', which its certificate may not read. To replace that part unseen, take a lock whose `only` leaves it out."
+            .formatted(database));
+  }
+
   /** The write's receipt, with all but its outcome. */
   static Receipt.Builder receiptFor(Call write) {
     Receipt.Builder receipt =

@@ -5,6 +5,7 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.core.patch.Operations;
 import io.fencepost.core.patch.PatchTurn;
 import io.fencepost.core.request.Call;
+import io.fencepost.core.request.Chronicle;
 import io.fencepost.core.request.PartCheck;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Receipts;
@@ -20,6 +21,7 @@ import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.Saved;
 import io.fencepost.protocol.WriteId;
+import io.fencepost.protocol.wire.RequestForms;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -61,6 +64,7 @@ final class Patches implements Turns {
   private final Context reign;
   private final Map<String, Integer> databaseIds;
   private final PartCheck partCheck;
+  private final Chronicle chronicle;
   private final ReceiptBudget receiptBudget;
   private final PatchOutput output;
   private final CostlyTurns costly;
@@ -86,6 +90,7 @@ final class Patches implements Turns {
     List<Database> databases =
         reign.state().queues().all().stream().map(ApplyQueue::database).toList();
     partCheck = new PartCheck(databases, reign.ports().databases()::objectionTo);
+    chronicle = new Chronicle(databases);
     databaseIds =
         databases.stream()
             .collect(Collectors.toUnmodifiableMap(db -> db.getName(), db -> db.getId()));
@@ -277,8 +282,15 @@ final class Patches implements Turns {
       if (reign.state().queues().open(part.getDatabase()) == null) {
         return Failures.unknownDatabase(part.getDatabase());
       }
+      Failure notAPart = chronicle.refusalOfPartFor(part.getDatabase());
+      if (notAPart != null) {
+        return notAPart;
+      }
     }
     Failure unknown = EventTypes.refusalOf(request.getPatch().getEventsList(), reign);
+    if (unknown == null) {
+      unknown = DeliveryWatches.flawOf(RequestForms.namedByOnly(request), reign);
+    }
     return unknown == null ? DeliveryWatches.flawOf(request.getThenWaitsForList(), reign) : unknown;
   }
 
@@ -290,7 +302,12 @@ final class Patches implements Turns {
         return full;
       }
     }
-    return null;
+    String history = chronicle.database();
+    ApplyQueue queue = history == null ? null : reign.state().queues().named(history);
+    Failure full = queue == null ? null : reign.budgets().refusalOf(queue, call.entity());
+    return full == null || Operations.onlyTest(call.request().getPatch(), any -> true)
+        ? null
+        : full;
   }
 
   /** The lock keeps the record still while a worker reads and patches it. */
@@ -304,7 +321,12 @@ final class Patches implements Turns {
     Supplier<PatchTurn> work =
         () ->
             PatchTurn.runWhileCheap(
-                records.read(lock.entity), patches, firstToken, databaseIds, partCheck);
+                records.read(lock.entity, valuesUsedBy(patches)),
+                patches,
+                firstToken,
+                databaseIds,
+                partCheck,
+                chronicle);
     reign.ports().workers().run(() -> output.runIfRoom(work), outcome -> ran(lock, turn, outcome));
   }
 
@@ -333,7 +355,14 @@ final class Patches implements Turns {
             .map(waiter -> waiter.call.request().getPatch())
             .toList();
     Supplier<PatchTurn> work =
-        () -> PatchTurn.run(records.read(lock.entity), patches, firstToken, databaseIds, partCheck);
+        () ->
+            PatchTurn.run(
+                records.read(lock.entity, valuesUsedBy(patches)),
+                patches,
+                firstToken,
+                databaseIds,
+                partCheck,
+                chronicle);
     reign
         .ports()
         .patchers()
@@ -343,6 +372,17 @@ final class Patches implements Turns {
               costly.ended();
               ran(lock, turn, outcome);
             });
+  }
+
+  private IntPredicate valuesUsedBy(List<Patch> patches) {
+    return database ->
+        patches.stream()
+            .flatMap(
+                patch ->
+                    Stream.concat(
+                        patch.getPartsList().stream().map(Part::getDatabase),
+                        patch.getOnly().getDatabasesList().stream()))
+            .anyMatch(name -> databaseIds.getOrDefault(name, 0) == database);
   }
 
   /** Those behind it may be cheap, or have callers who still wait. */
@@ -411,12 +451,9 @@ final class Patches implements Turns {
       calls.add(waiter.call);
       if (result.refused() == null) {
         List<String> unknown = waiter.call.unknownParts(outcome::hasCurrentPart);
-        Saved saved =
-            unknown.isEmpty()
-                ? result.saved()
-                : result.saved().toBuilder().addAllUnknownParts(unknown).build();
+        Saved saved = unknown.isEmpty() ? result.saved() : without(unknown, result.saved());
         if (result.step().getPartsCount() > 0) {
-          intent.addSteps(lostReceipts.traced(result.step(), waiter.call));
+          intent.addSteps(waiter.call.signed(lostReceipts.traced(result.step(), waiter.call)));
         }
         intent.addReceipts(Outcomes.receiptFor(waiter.call).setSaved(saved));
       } else {
@@ -434,6 +471,17 @@ final class Patches implements Turns {
     if (!lock.waiters.isEmpty()) {
       reign.proposals().hurry();
     }
+  }
+
+  private static Saved without(List<String> unknown, Saved saved) {
+    return saved.toBuilder()
+        .clearParts()
+        .addAllParts(
+            saved.getPartsList().stream()
+                .filter(it -> !unknown.contains(it.getDatabase()))
+                .toList())
+        .addAllUnknownParts(unknown)
+        .build();
   }
 
   private void refuse(Call call, Failure failure) {
@@ -478,6 +526,10 @@ final class Patches implements Turns {
   }
 
   private void answer(Call call, Response.Builder response) {
+    if (response.hasSaved()) {
+      response.setSaved(
+          reign.state().rights().filterFor(call.request()).applyTo(response.getSaved()));
+    }
     reign.acknowledgements().send(call, response.setLogTimeMs(reign.proposals().timeMillis()));
   }
 }

@@ -54,7 +54,7 @@ final class Previews implements Turns {
   public void begin(EntityLock lock, Waiter waiter, boolean confirmed) {
     if (waiter.patience != null) {
       // Its predecessor has only just read the record, so it is in memory.
-      StoredRecord newest = lock.accepted.over(reign.state().records().read(lock.entity));
+      StoredRecord newest = lock.accepted.over(readAhead.recordFor(waiter.call));
       offer(lock, waiter, readAhead.show(waiter.call, newest));
     } else {
       begun++;

@@ -3,6 +3,7 @@ package io.fencepost.core.reign;
 import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.port.Workers;
 import io.fencepost.core.request.Call;
+import io.fencepost.core.rights.RightsTable;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Records;
 import io.fencepost.core.state.ShardState;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class ReadAhead {
   private final Share share;
   private final Workers workers;
   private final Records records;
+  private final RightsTable rights;
   private final Map<Integer, String> databaseNames;
 
   /** Workers add to it. */
@@ -43,6 +46,7 @@ final class ReadAhead {
     this.share = share;
     this.workers = workers;
     records = state.records();
+    rights = state.rights();
     databaseNames =
         state.queues().all().stream()
             .map(ApplyQueue::database)
@@ -51,17 +55,27 @@ final class ReadAhead {
 
   /** On the calling thread. */
   Shown readNow(Call call) {
-    return show(call, records.read(call.entity()));
+    return show(call, recordFor(call));
+  }
+
+  /** It is good for nothing but to {@link #show} to that call. */
+  StoredRecord recordFor(Call call) {
+    return records.read(call.entity(), valuesShownTo(call));
+  }
+
+  private IntPredicate valuesShownTo(Call call) {
+    return database ->
+        rights.filterFor(call.request()).shows(databaseNames.getOrDefault(database, ""));
   }
 
   /** Null if it is not in memory. */
   @Nullable Shown readIfInMemory(Call call) {
-    StoredRecord record = records.readIfInMemory(call.entity());
+    StoredRecord record = records.readIfInMemory(call.entity(), valuesShownTo(call));
     return record == null ? null : show(call, record);
   }
 
   Shown show(Call call, StoredRecord record) {
-    return Shown.of(call, record, databaseNames);
+    return Shown.of(call, record, databaseNames, rights);
   }
 
   /**

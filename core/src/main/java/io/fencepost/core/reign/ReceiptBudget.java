@@ -46,9 +46,9 @@ final class ReceiptBudget {
     if (patch.hasIdempotencyKey()) {
       return receipts.bytesOfKeys() < budgetBytes() ? null : NO_ROOM_FOR_KEYS;
     }
-    return !patch.getReturnParts() || receipts.bytesWithParts() < budgetBytes()
-        ? null
-        : NO_ROOM_FOR_PARTS;
+    boolean returnsParts =
+        patch.hasOnly() ? patch.getOnly().getDatabasesCount() > 0 : patch.getReturnParts();
+    return !returnsParts || receipts.bytesWithParts() < budgetBytes() ? null : NO_ROOM_FOR_PARTS;
   }
 
   ReceiptsReport report() {

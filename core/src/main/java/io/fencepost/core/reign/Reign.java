@@ -17,12 +17,14 @@ import io.fencepost.core.port.Ports;
 import io.fencepost.core.request.Call;
 import io.fencepost.core.rewind.Rewinder;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.KeyPeriods;
 import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.Restored;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
 import io.fencepost.protocol.BeginReign;
+import io.fencepost.protocol.Blanking;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.LeaderReport;
@@ -51,6 +53,9 @@ import java.util.stream.LongStream;
 public final class Reign {
   /** Receipts are let go in this many steps over the time that they last. */
   private static final int HORIZON_STEPS = 10;
+
+  private static final Failure TOO_MANY_WAIT =
+      Failures.busy("Too many requests wait for this shard's majority.");
 
   private final long term;
   private final boolean awaitsResuming;
@@ -131,6 +136,8 @@ public final class Reign {
     Ports marked = markers.map(ports::with).orElse(ports);
     fetchBudget = new FetchBudget(share);
     for (ApplyQueue queue : state.queues().all()) {
+      Rewinder rewinder = new Rewinder(queue, state.range(), ports, proposals, expectations);
+      rewinders.put(queue.database().getId(), rewinder);
       couriers.add(
           new Courier(
               queue,
@@ -139,10 +146,8 @@ public final class Reign {
               settings,
               marked,
               proposals,
-              fetchBudget));
-      rewinders.put(
-          queue.database().getId(),
-          new Rewinder(queue, state.range(), ports, proposals, expectations));
+              fetchBudget,
+              rewinder::isYetToNoteServer));
     }
     pulse = new Pulse(ports.otherShards()::wallMicros, this::hasWork, this::runCouriers);
     keepHouseSoon();
@@ -184,6 +189,11 @@ public final class Reign {
       call.fail(Restored.DRILL);
       return;
     }
+    Failure forbidden = context.state().rights().of(call.request()).refusalOf(call.request());
+    if (forbidden != null) {
+      refuseOnceConfirmed(call, forbidden);
+      return;
+    }
     Failure noRoom = watches.lackOfRoomFor(RequestForms.waitedForBy(call.request()));
     if (noRoom != null) {
       call.fail(noRoom);
@@ -218,6 +228,13 @@ public final class Reign {
               control.getDatabase(), logIt, () -> done.accept(Optional.of(Failures.NOT_LEADER)));
     } else {
       logIt.run();
+    }
+  }
+
+  /** Nothing follows, so whoever wants it looks again. */
+  public void blank(Blanking blanking) {
+    if (refusal().isEmpty() && !context.proposals().isBehind()) {
+      context.proposals().addOther(entry -> entry.mergeBlanking(blanking), () -> {}, () -> {});
     }
   }
 
@@ -335,7 +352,16 @@ public final class Reign {
       return;
     }
     if (context.confirmations().waiting() >= context.settings().maxWaiters() && !hasGrant(call)) {
-      call.fail(Failures.busy("Too many requests wait for this shard's majority."));
+      call.fail(TOO_MANY_WAIT);
+      return;
+    }
+    // A patch looks for its receipt first.
+    Failure unknown =
+        call.request().hasPatch()
+            ? null
+            : DeliveryWatches.flawOf(RequestForms.namedByOnly(call.request()), context);
+    if (unknown != null) {
+      refuseOnceConfirmed(call, unknown);
       return;
     }
     switch (call.request().getOperationCase()) {
@@ -347,6 +373,16 @@ public final class Reign {
       case PATCH -> patches.patch(call);
       case READ -> reads.read(call);
       default -> throw new IllegalArgumentException("An unchecked request reached the shard");
+    }
+  }
+
+  /** A deposed leader's successor may have another list of databases, or other rights. */
+  private void refuseOnceConfirmed(Call call, Failure refusal) {
+    Call bare = call.withoutParts();
+    if (context.confirmations().waiting() < context.settings().maxWaiters()) {
+      context.confirmations().then(bare, () -> bare.fail(refusal));
+    } else {
+      call.fail(TOO_MANY_WAIT);
     }
   }
 
@@ -430,13 +466,11 @@ public final class Reign {
     if (oldestMillis <= horizon.getBornMs() + stepMillis) {
       return;
     }
+    long budgetBytes = patches.receiptsReport().getBudgetBytes();
     ReceiptHorizon.Builder next =
-        horizon.toBuilder()
+        KeyPeriods.movedOn(receipts, nowMillis, settings.idempotencyKeyMillis(), budgetBytes)
             .setBornMs(oldestMillis)
             .setToken(Math.max(horizon.getToken(), receipts.tokenAt(oldestMillis)));
-    if (nowMillis - horizon.getKeyPeriodFromMs() >= settings.idempotencyKeyMillis()) {
-      next.setKeyPeriod(horizon.getKeyPeriod() + 1);
-    }
     movingHorizon = true;
     context
         .proposals()

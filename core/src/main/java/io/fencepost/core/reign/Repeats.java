@@ -1,11 +1,13 @@
 package io.fencepost.core.reign;
 
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Receipts;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.core.state.ShardState;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.Saved;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the repeat of a patch may still see of its receipt. */
@@ -20,19 +22,18 @@ final class Repeats {
     }
     // An earlier version took no note of deletions.
     RecordDraft record = new RecordDraft(state.records().read(entity));
-    Saved.Builder shown = saved.toBuilder().clearParts().clearUnknownParts();
-    for (Part part : saved.getPartsList()) {
-      ApplyQueue queue = queueOf(part.getDatabase(), saved, state);
-      if (queue != null) {
-        int database = queue.database().getId();
-        boolean isDeleted =
-            record.value(database).isEmpty()
-                || state.receipts().wasDeletedAfter(saved.getVersion(), entity, database);
-        if (!isDeleted || part.getValue().isEmpty()) {
-          shown.addParts(part);
-        }
-      }
-    }
+    Predicate<Part> isGone =
+        part -> {
+          ApplyQueue queue = queueOf(part.getDatabase(), saved, state);
+          if (queue == null) {
+            return true;
+          }
+          int database = queue.database().getId();
+          return !part.getValue().isEmpty()
+              && (record.value(database).isEmpty()
+                  || state.receipts().wasDeletedAfter(saved.getVersion(), entity, database));
+        };
+    Saved.Builder shown = Receipts.withoutParts(saved, isGone).toBuilder().clearUnknownParts();
     saved.getUnknownPartsList().stream()
         .filter(name -> queueOf(name, saved, state) != null)
         .forEach(shown::addUnknownParts);

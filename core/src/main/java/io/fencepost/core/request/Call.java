@@ -1,12 +1,14 @@
 package io.fencepost.core.request;
 
 import com.google.common.base.Ascii;
+import io.fencepost.protocol.Author;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.RowWait;
+import io.fencepost.protocol.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -39,6 +41,16 @@ public record Call(
     return request.getPassedOnFor().isEmpty()
         ? caller.name()
         : Ascii.truncate(request.getPassedOnFor(), LONGEST_NAME, "") + " via " + caller.name();
+  }
+
+  /** The step, with the names of whoever has sent this write, if it has any. */
+  public Step signed(Step step) {
+    String name = request.getSender().getName();
+    return name.isEmpty() && request.getActor().isEmpty()
+        ? step
+        : step.toBuilder()
+            .setAuthor(Author.newBuilder().setCaller(name).setActor(request.getActor()))
+            .build();
   }
 
   public Call without(List<Database> databases) {

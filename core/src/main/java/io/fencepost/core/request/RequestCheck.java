@@ -1,5 +1,6 @@
 package io.fencepost.core.request;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Json;
@@ -16,6 +17,7 @@ import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Update;
+import io.fencepost.protocol.wire.RequestForms;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -122,6 +124,8 @@ public final class RequestCheck {
     if (request.getThenWaitsForCount() > Limits.MAX_WAITED_FOR) {
       throw invalid("then_waits_for must be the wait_for of the Await that follows.");
     }
+    checkActor(request.getActor());
+    checkOnly(RequestForms.namedByOnly(request));
     switch (request.getOperationCase()) {
       case LOCK -> check(request.getLock());
       case COMMIT -> check(request.getCommit());
@@ -133,6 +137,26 @@ public final class RequestCheck {
       case OPERATION_NOT_SET, LOCK_V2, COMMIT_V2, PATCH_V2 ->
           throw invalid(
               "The request names no operation that this node knows. With events or wait_for, send it as commit_v2, patch_v2 or lock_v2.");
+    }
+  }
+
+  /** A database could not store every control character, and would park the update. */
+  private static void checkActor(String actor) throws Problem {
+    if (!actor.isEmpty()) {
+      checkKey("actor", actor, Limits.MAX_ACTOR_BYTES);
+      if (CharMatcher.javaIsoControl().matchesAnyOf(actor)) {
+        throw invalid("The actor must have no control characters.");
+      }
+    }
+  }
+
+  private static void checkOnly(List<String> databases) throws Problem {
+    if (databases.size() > Limits.MAX_WAITED_FOR
+        || (databases.size() > 1 && new HashSet<>(databases).size() < databases.size())) {
+      throw invalid("only may name at most " + Limits.MAX_WAITED_FOR + " databases, each once.");
+    }
+    for (String database : databases) {
+      checkName(database);
     }
   }
 

@@ -34,6 +34,9 @@ final class FailOvers {
   private boolean isBusy;
   private boolean hadAlarm;
 
+  /** Since the reign began or the last pause ended, even if the server did not answer. */
+  private boolean hasLooked;
+
   FailOvers(ApplyQueue queue, Ports ports, ProgressLog log, Consumer<ServerEpoch> beginRewind) {
     this.queue = queue;
     this.ports = ports;
@@ -59,8 +62,19 @@ final class FailOvers {
             && noticedMillis - lost.getMin() <= OLDEST_LOSS_MILLIS;
   }
 
+  /**
+   * Until the server is noted, a write names none, and so would pass whatever a fail-over has lost.
+   */
+  boolean isYetToNoteServer() {
+    return !hasLooked && queue.rewinds().epoch().isEmpty() && Courier.mayHaveTies(queue.database());
+  }
+
   void tick(long nowNanos) {
-    if (isBusy || nowNanos < nextLookNanos || queue.isPaused()) {
+    if (queue.isPaused()) {
+      hasLooked = false;
+      return;
+    }
+    if (isBusy || hasLooked && nowNanos < nextLookNanos) {
       return;
     }
     Database database = queue.database();
@@ -72,29 +86,34 @@ final class FailOvers {
       if (database.getJdbc().getRewindOnlyOnCommand()) {
         judge(Optional.empty());
       } else {
-        ports.databases().epoch(database, this::judge, why -> isBusy = false);
+        ports.databases().epoch(database, this::judge, why -> endLook());
       }
     }
   }
 
   private void judge(Optional<ServerEpoch> seen) {
-    isBusy = false;
     Optional<ServerEpoch> noted = queue.rewinds().epoch();
     boolean hasAlarm = queue.witnesses().alarm().isPresent();
     // The answer may be a little older than an alarm that has only just been raised.
     boolean isUnexplained = hasAlarm && hadAlarm;
     hadAlarm = hasAlarm;
     if (queue.isPaused()) {
-      return;
-    }
-    if (seen.isPresent() && noted.filter(it -> isPromoted(it, seen.get())).isPresent()) {
+      isBusy = false;
+    } else if (seen.isPresent() && noted.filter(it -> isPromoted(it, seen.get())).isPresent()) {
+      endLook();
       beginRewind.accept(seen.get());
     } else if (isUnexplained ? noted.isPresent() : !hasAlarm && !seen.equals(noted)) {
-      isBusy = true;
       Progress.Builder progress = Progress.newBuilder().setDatabase(queue.database().getId());
       progress.setEpoch(seen.filter(it -> !hasAlarm).orElse(ServerEpoch.getDefaultInstance()));
-      log.add(progress.build(), () -> isBusy = false);
+      log.add(progress.build(), this::endLook);
+    } else {
+      endLook();
     }
+  }
+
+  private void endLook() {
+    isBusy = false;
+    hasLooked = true;
   }
 
   private static boolean isPromoted(ServerEpoch before, ServerEpoch now) {

@@ -90,6 +90,11 @@ public final class Rewinder {
     }
   }
 
+  /** Whether updates that go in order must wait, so that they can name their server. */
+  public boolean isYetToNoteServer() {
+    return failOvers.isYetToNoteServer();
+  }
+
   /** The record for an operator's wish, which begins a rewind or cancels the one under way. */
   public Progress recordFor(Rewind wish) {
     if (wish.getStage() == Stage.CANCELLED) {

@@ -2,7 +2,6 @@ package io.fencepost.core.state;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.protobuf.ByteString;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.BacklogEntryId;
 import io.fencepost.protocol.ColumnMapping;
@@ -16,7 +15,6 @@ import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
-import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.StoredQueueEntry;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
@@ -48,6 +46,7 @@ public final class ApplyQueue {
   private final Resumptions resumptions;
   private final Fates fates;
   private final EarlierOffers earlierOffers;
+  private final Setbacks setbacks;
   private final Trims trims;
   private final Rewinds rewinds;
   private final Map<String, Long> letBy;
@@ -82,6 +81,7 @@ public final class ApplyQueue {
     resumptions = new Resumptions(storage, this, image);
     fates = new Fates(storage, this, image.getHasLinks());
     earlierOffers = new EarlierOffers(backlog, image);
+    setbacks = new Setbacks(image);
     letBy = new HashMap<>(image.getLetByMap());
     backlogBytes = image.getBacklogBytes();
     parked = image.getParked();
@@ -208,6 +208,10 @@ public final class ApplyQueue {
 
   public EarlierOffers earlierOffers() {
     return earlierOffers;
+  }
+
+  public Setbacks setbacks() {
+    return setbacks;
   }
 
   public Resumptions resumptions() {
@@ -346,29 +350,9 @@ public final class ApplyQueue {
         .min(Comparator.comparingLong(QueueEntry::token));
   }
 
-  void add(
-      String entity,
-      long token,
-      StepPart part,
-      @Nullable ByteString replaced,
-      long timeMillis,
-      long wallMicros) {
-    QueueEntry entry =
-        new QueueEntry(
-            line.end(),
-            entity,
-            token,
-            part.getPrevious(),
-            part.getFirst(),
-            timeMillis,
-            wallMicros,
-            part.getValue(),
-            replaced,
-            part.getEventsList(),
-            part.getKeepsValue(),
-            part.hasKey() ? part.getKey() : null);
+  void add(QueueEntry entry) {
     fates.queueing(entry);
-    earlierOffers.queued(token);
+    earlierOffers.queued(entry.token());
     line.add(entry);
   }
 
@@ -386,6 +370,7 @@ public final class ApplyQueue {
     line.closeUp();
     backlog.byTime().replay(progress, backlog, backlogCount() == 0);
     progress.getParkedList().forEach(this::park);
+    setbacks.replay(progress, count() == 0);
     liveFromMillis = Math.max(liveFromMillis, progress.getLiveFromMs());
     if (progress.hasSweptTo()) {
       sweptTo = progress.getSweptTo();
@@ -561,6 +546,7 @@ public final class ApplyQueue {
     rewinds.addTo(image);
     resumptions.addTo(image);
     witnesses.addTo(image);
+    setbacks.addTo(image);
     givenUp.addTo(image);
     earlierOffers.addTo(image);
     image.putAllLetBy(letBy);

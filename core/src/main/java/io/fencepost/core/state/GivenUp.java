@@ -136,7 +136,7 @@ public final class GivenUp {
     image.putAllTokenOnly(undelivered);
   }
 
-  private byte[] key(GiveUp giveUp) {
+  byte[] key(GiveUp giveUp) {
     return Backlog.key(section, giveUp.getEntity(), giveUp.getToken());
   }
 }

@@ -2,17 +2,25 @@ package io.fencepost.core.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.fencepost.core.port.Storage;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.Part;
+import io.fencepost.protocol.PartNames;
 import io.fencepost.protocol.Receipt;
 import io.fencepost.protocol.ReceiptHorizon;
 import io.fencepost.protocol.ReceiptsImage;
+import io.fencepost.protocol.Saved;
 import io.fencepost.protocol.WriteId;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +38,7 @@ public final class Receipts {
   private static final byte BY_WRITE_ID = 2;
   private static final byte BY_KEY = 3;
   private static final byte LOST = 4;
+  private static final byte[] BEYOND_UTF_8 = {(byte) 0xFF};
   private static final int PREFIX_BYTES = 1 + Long.BYTES;
   private static final long MARK_EVERY_MILLIS = 5_000;
 
@@ -70,8 +79,11 @@ public final class Receipts {
       return token < horizon.getToken() || token > highestToken ? null : commits.find(token);
     }
     Receipt found = get(key(entity, identity, horizon.getKeyPeriod()));
-    if (found == null && identity.hasIdempotencyKey() && horizon.getKeyPeriod() > 0) {
-      return get(key(entity, identity, horizon.getKeyPeriod() - 1));
+    if (identity.hasIdempotencyKey()) {
+      long oldest = KeyPeriods.oldestKept(horizon);
+      for (long period = horizon.getKeyPeriod() - 1; found == null && period >= oldest; period--) {
+        found = get(key(entity, identity, period));
+      }
     }
     return found;
   }
@@ -81,6 +93,43 @@ public final class Receipts {
     return keptPeriods()
         .mapToObj(period -> storage.get(Table.RECEIPTS, deletionKey(entity, database, period)))
         .anyMatch(token -> token != null && Longs.fromByteArray(token) > version);
+  }
+
+  /** A part that is left out here did exist then, so it no longer counts as asked for. */
+  public static Saved withoutParts(Saved saved, Predicate<Part> leftOut) {
+    Saved.Builder rest = saved.toBuilder().clearParts();
+    List<String> known = new ArrayList<>(saved.getOnly().getDatabasesList());
+    for (Part part : saved.getPartsList()) {
+      if (leftOut.test(part)) {
+        known.remove(part.getDatabase());
+      } else {
+        rest.addParts(part);
+      }
+    }
+    if (saved.hasOnly()) {
+      rest.setOnly(PartNames.newBuilder().addAllDatabases(known));
+    }
+    return rest.build();
+  }
+
+  /** Visits the receipts of that entity's idempotency keys. Workers may. */
+  void scanKeysOf(String entity, long[] periods, Storage.Visitor visitor) {
+    Receipt first = Receipt.newBuilder().setIdempotencyKey("").build();
+    for (long period : periods) {
+      byte[] from = key(entity, first, period);
+      storage.scan(Table.RECEIPTS, from, Bytes.concat(from, BEYOND_UTF_8), visitor);
+    }
+  }
+
+  /** When the first write id from then on whose receipt passes was born. Workers may ask. */
+  OptionalLong firstBirth(long fromMillis, Predicate<Receipt> test) {
+    List<byte[]> found = new ArrayList<>();
+    storage.scan(
+        Table.RECEIPTS,
+        prefix(BY_WRITE_ID, fromMillis, 0).array(),
+        prefix(BY_WRITE_ID, Long.MAX_VALUE, 0).array(),
+        (key, row) -> !(test.test(Stored.parse(Receipt.parser(), row)) && found.add(key)));
+    return found.stream().mapToLong(key -> ByteBuffer.wrap(key).getLong(1)).findFirst();
   }
 
   /** Whether a receipt for this identity may have existed, and been let go or lost. */
@@ -140,7 +189,7 @@ public final class Receipts {
   void leapInTime(long millis) {
     shift(tokenAtMillis, millis);
     shift(bornMillisBySecond, millis / 1_000 + 1);
-    horizon = horizon.toBuilder().setKeyPeriodFromMs(horizon.getKeyPeriodFromMs() + millis).build();
+    horizon = KeyPeriods.afterLeap(horizon, millis);
   }
 
   private static void shift(Map<Long, Long> byTime, long by) {
@@ -152,6 +201,11 @@ public final class Receipts {
   /** Of the receipts of idempotency keys. */
   public long bytesOfKeys() {
     return ofKeys.total();
+  }
+
+  /** Of those among them that have been filed since the last period ended. */
+  long bytesOfThisPeriod() {
+    return ofKeys.image().getOrDefault(horizon.getKeyPeriod(), 0L);
   }
 
   /** Of the other receipts that hold parts. */
@@ -201,12 +255,13 @@ public final class Receipts {
     commits.file();
     dropBelow(BY_TOKEN, horizon.getToken(), next.getToken());
     dropBelow(BY_WRITE_ID, horizon.getBornMs(), next.getBornMs());
-    dropBelow(BY_KEY, horizon.getKeyPeriod() - 1, next.getKeyPeriod() - 1);
+    long oldestPeriod = KeyPeriods.oldestKept(next);
+    dropBelow(BY_KEY, KeyPeriods.oldestKept(horizon), oldestPeriod);
     if (doubtedBelow > 0) {
-      dropBelow(LOST, horizon.getKeyPeriod() - 1, next.getKeyPeriod() - 1);
+      dropBelow(LOST, KeyPeriods.oldestKept(horizon), oldestPeriod);
     }
     reclaim(BY_WRITE_ID, next.getBornMs(), withParts.dropBelow(next.getBornMs() / 1_000));
-    reclaim(BY_KEY, next.getKeyPeriod() - 1, ofKeys.dropBelow(next.getKeyPeriod() - 1));
+    reclaim(BY_KEY, oldestPeriod, ofKeys.dropBelow(oldestPeriod));
     tokenAtMillis.values().removeIf(token -> token <= next.getToken());
     bornMillisBySecond.headMap(next.getBornMs() / 1_000).clear();
     boolean beginsPeriod = next.getKeyPeriod() > horizon.getKeyPeriod();
@@ -261,7 +316,7 @@ public final class Receipts {
   private void countKeys() {
     storage.scan(
         Table.RECEIPTS,
-        prefix(BY_KEY, Math.max(0, horizon.getKeyPeriod() - 1), 0).array(),
+        prefix(BY_KEY, KeyPeriods.oldestKept(horizon), 0).array(),
         prefix(BY_KEY, Long.MAX_VALUE, 0).array(),
         (key, outcome) -> {
           ofKeys.add(ByteBuffer.wrap(key).getLong(1), key.length + outcome.length);
@@ -318,8 +373,8 @@ public final class Receipts {
     return prefix(LOST, keyPeriod, Integer.BYTES + name.length).putInt(database).put(name).array();
   }
 
-  private LongStream keptPeriods() {
-    return LongStream.rangeClosed(Math.max(0, horizon.getKeyPeriod() - 1), horizon.getKeyPeriod());
+  LongStream keptPeriods() {
+    return LongStream.rangeClosed(KeyPeriods.oldestKept(horizon), horizon.getKeyPeriod());
   }
 
   static ByteBuffer prefix(byte kind, long age, int moreBytes) {

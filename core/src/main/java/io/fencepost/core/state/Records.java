@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Records {
   private final Storage storage;
   private final IntPredicate isListed;
+  private final Outlines outlines = new Outlines();
 
   Records(Storage storage, IntPredicate isListed) {
     this.isListed = isListed;
@@ -39,17 +40,49 @@ public final class Records {
    */
   public StoredRecord read(String entity) {
     byte[] joined = storage.get(Table.RECORDS, entity.getBytes(UTF_8));
-    return joined == null ? StoredRecord.getDefaultInstance() : asRead(joined);
+    return joined == null
+        ? StoredRecord.getDefaultInstance()
+        : EventTokens.joined(onlyListed(latest(joined)));
+  }
+
+  /**
+   * The same, but only the values that are needed can be trusted. Any other may be zeros, of the
+   * right size.
+   */
+  public StoredRecord read(String entity, IntPredicate needsValue) {
+    StoredRecord outline = outlineOf(entity, needsValue);
+    if (outline != null) {
+      return outline;
+    }
+    byte[] joined = storage.get(Table.RECORDS, entity.getBytes(UTF_8));
+    return joined == null ? StoredRecord.getDefaultInstance() : noted(entity, joined, needsValue);
   }
 
   /** The same, or null if that might take a read of the disk. */
-  public @Nullable StoredRecord readIfInMemory(String entity) {
+  public @Nullable StoredRecord readIfInMemory(String entity, IntPredicate needsValue) {
+    StoredRecord outline = outlineOf(entity, needsValue);
+    if (outline != null) {
+      return outline;
+    }
     byte[] joined = storage.recordIfInMemory(entity.getBytes(UTF_8));
-    return joined == null ? null : asRead(joined);
+    return joined == null ? null : noted(entity, joined, needsValue);
   }
 
-  private StoredRecord asRead(byte[] joined) {
-    return EventTokens.joined(onlyListed(latest(joined)));
+  private @Nullable StoredRecord outlineOf(String entity, IntPredicate needsValue) {
+    StoredRecord outline =
+        outlines.find(entity, () -> storage.recordVersion(entity.getBytes(UTF_8)), needsValue);
+    return outline == null ? null : EventTokens.joined(onlyListed(outline));
+  }
+
+  private StoredRecord noted(String entity, byte[] joined, IntPredicate needsValue) {
+    StoredRecord whole = onlyListed(latest(joined));
+    outlines.note(entity, whole, needsValue);
+    return EventTokens.joined(whole);
+  }
+
+  /** It reads no file. */
+  long versionOf(String entity) {
+    return storage.recordVersion(entity.getBytes(UTF_8));
   }
 
   /** Visits those from the cursor up to that key hash. Returns whether it reached their end. */
@@ -75,13 +108,19 @@ public final class Records {
         change.putChange(step.getToken(), part);
       }
     }
-    return intent.getSteps(0).getToken() > intent.getBaseVersion()
-        && storage.amend(
-            intent.getEntity().getBytes(UTF_8),
-            intent.getBaseVersion(),
-            change.version(),
-            change.build().toByteArray(),
-            joined -> onlyListed(latest(joined)).toByteArray());
+    StoredRecord changed = change.build();
+    boolean follows =
+        intent.getSteps(0).getToken() > intent.getBaseVersion()
+            && storage.amend(
+                intent.getEntity().getBytes(UTF_8),
+                intent.getBaseVersion(),
+                change.version(),
+                changed.toByteArray(),
+                joined -> onlyListed(latest(joined)).toByteArray());
+    if (follows) {
+      outlines.amend(intent.getEntity(), intent.getBaseVersion(), changed);
+    }
+    return follows;
   }
 
   /** Lets the storage win back the room of removed databases' parts, also in idle records. */

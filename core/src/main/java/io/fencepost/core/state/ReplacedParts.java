@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A part that follows a queued update with only events keeps it too. Those events must find that
  * part, and if the database loses it, no other copy is left. The same goes for an imported row that
- * a department's statement is to build on.
+ * a department's statement is to build on, and for a deletion with events, which run before it.
  */
 public final class ReplacedParts {
   private static final long NOT_BEGUN = -1;
@@ -31,6 +31,9 @@ public final class ReplacedParts {
 
   /** The parts with higher tokens were committed under the present list, and get their digests. */
   private long digestsAfter;
+
+  /** Of the entry that is being replayed. Earlier formats counted a deletion's bytes without. */
+  private boolean keepsDeletedParts;
 
   ReplacedParts(ApplyQueues queues, Records records, ShardImage image) {
     this.queues = queues;
@@ -58,6 +61,7 @@ public final class ReplacedParts {
   }
 
   void replay(LogEntry entry) {
+    keepsDeletedParts = entry.getFormat() >= Formats.ONE_ENGINE;
     keepingParts.addAll(entry.getKeepingPartsList());
     if (entry.hasDigestsAfter()) {
       digestsAfter = entry.getDigestsAfter();
@@ -109,9 +113,14 @@ public final class ReplacedParts {
       return false;
     }
     return mayLackDigest(part)
+        || (keepsDeletedParts && deletesAfterEvents(part))
         || (buildsOnImportedRow(part) && keepingParts.contains(part.getDatabase()))
         || (mayFollowEvents(part)
             && queues.withId(part.getDatabase()).holdsOnlyEvents(entity, part.getPrevious()));
+  }
+
+  private static boolean deletesAfterEvents(StepPart part) {
+    return part.getEventsCount() > 0 && !part.getKeepsValue() && part.getValue().isEmpty();
   }
 
   private boolean buildsOnImportedRow(StepPart part) {

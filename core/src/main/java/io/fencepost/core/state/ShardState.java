@@ -6,9 +6,12 @@ import com.google.protobuf.ByteString;
 import io.fencepost.core.port.KeptUpdates;
 import io.fencepost.core.port.Splits;
 import io.fencepost.core.port.Storage;
+import io.fencepost.core.rights.RightsTable;
+import io.fencepost.protocol.AccessList;
 import io.fencepost.protocol.BeginReign;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.HistoryEvents;
 import io.fencepost.protocol.Intent;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.LogEntry;
@@ -43,11 +46,13 @@ public final class ShardState {
     REFUSED_INTENT
   }
 
+  private final Storage storage;
   private final Records records;
   private final Receipts receipts;
   private final ApplyQueues queues;
   private final ReplacedParts replacedParts;
   private final Lineage lineage;
+  private RightsTable rights;
   private HashRange range;
   private long reign;
   private long term;
@@ -69,12 +74,14 @@ public final class ShardState {
 
   /** The storage must be as it was when the image was taken; both are empty for a new replica. */
   public ShardState(Storage storage, ShardImage image) {
+    this.storage = storage;
     format = Math.max(Formats.OLDEST, Formats.checked(image.getFormat()));
     queues = new ApplyQueues(storage, image);
     records = new Records(storage, queues::isListed);
     replacedParts = new ReplacedParts(queues, records, image);
     receipts = new Receipts(storage, image.getReceipts());
     lineage = new Lineage(image.getLineage());
+    rights = rightsIn(image.getAccess(), queues);
     range = image.getRange();
     reign = image.getReign();
     term = image.getTerm();
@@ -109,6 +116,21 @@ public final class ShardState {
 
   public ApplyQueues queues() {
     return queues;
+  }
+
+  /** Like the list of databases, they change only as a reign begins. */
+  public RightsTable rights() {
+    return rights;
+  }
+
+  private static RightsTable rightsIn(AccessList access, ApplyQueues queues) {
+    return new RightsTable(
+        access,
+        queues.all().stream()
+            .map(ApplyQueue::database)
+            .filter(it -> !HistoryEvents.goTo(it))
+            .map(Database::getName)
+            .toList());
   }
 
   public ReplacedParts replacedParts() {
@@ -217,11 +239,10 @@ public final class ShardState {
     timeMillis = Math.max(timeMillis, entry.getTimeMs());
     reserve(entry.getReserveTokens());
     replacedParts.replay(entry);
-    long stampMicros = entry.getWallMs() * 1_000 + entry.getWallMoreUs();
-    commitMicros = Math.max(commitMicros, stampMicros);
+    commitMicros = Math.max(commitMicros, commitMicrosOf(entry));
     boolean allSaved = true;
     for (Intent intent : entry.getIntentsList()) {
-      if (!save(intent, stampMicros)) {
+      if (!save(intent, entry, kept.replayingIndex())) {
         noteRefusal(intent);
         allSaved = false;
       }
@@ -235,6 +256,9 @@ public final class ShardState {
       }
     }
     entry.getControlsList().forEach(this::control);
+    if (entry.hasBlanking()) {
+      Remnants.replay(entry.getBlanking(), storage);
+    }
     if (entry.hasHorizon()) {
       receipts.advance(entry.getHorizon(), timeMillis);
     }
@@ -264,6 +288,9 @@ public final class ShardState {
             .setRefusedAnIntent(refusedAnIntent)
             .setDatabasesVersion(queues.version())
             .setReceipts(receipts.image());
+    if (rights.list().getRulesCount() > 0) {
+      image.setAccess(rights.list());
+    }
     replacedParts.addTo(image);
     image.setLineage(lineage.image());
     List<Supplier<QueueImage>> queueImages = queues.all().stream().map(ApplyQueue::image).toList();
@@ -371,6 +398,7 @@ public final class ShardState {
         lostPastThrough = Math.max(lostPastThrough, Restored.lostPastThrough(queue.database()));
       }
       queues.relist(begin.getDatabasesVersion(), begin.getDatabasesList(), tokenCeiling);
+      rights = rightsIn(begin.getAccess(), queues);
       replacedParts.relisted(tokenCeiling);
       if (!queues.all().containsAll(before)) {
         removedADatabase = true;
@@ -408,7 +436,11 @@ public final class ShardState {
     tokenCeiling = Math.min(tokenCeiling + tokens, Limits.TOKEN_LIMIT - 1);
   }
 
-  private boolean save(Intent intent, long wallMicros) {
+  static long commitMicrosOf(LogEntry entry) {
+    return entry.getWallMs() * 1_000 + entry.getWallMoreUs();
+  }
+
+  private boolean save(Intent intent, LogEntry entry, long index) {
     String entity = intent.getEntity();
     for (Receipt receipt : intent.getReceiptsList()) {
       // A commit's identity is its token, and a second copy of one fails the version check.
@@ -416,7 +448,7 @@ public final class ShardState {
         return false;
       }
     }
-    if (intent.getStepsCount() > 0 && !update(intent, wallMicros)) {
+    if (intent.getStepsCount() > 0 && !update(intent, entry, index)) {
       return false;
     }
     for (Receipt receipt : intent.getReceiptsList()) {
@@ -448,7 +480,7 @@ public final class ShardState {
     refusedAnIntent = true;
   }
 
-  private boolean update(Intent intent, long wallMicros) {
+  private boolean update(Intent intent, LogEntry entry, long index) {
     RecordDraft before = replacedParts.before(intent);
     if (!records.amend(intent)) {
       return false;
@@ -462,9 +494,11 @@ public final class ShardState {
           noteAdoption(intent.getEntity(), part, step.getToken());
           continue;
         }
-        queues
-            .withId(part.getDatabase())
-            .add(intent.getEntity(), step.getToken(), part, replaced, queuedMillis, wallMicros);
+        ApplyQueue queue = queues.withId(part.getDatabase());
+        long position = queue.line().end();
+        queue.add(
+            QueueEntry.of(
+                position, entry, index, intent.getEntity(), step, part, replaced, queuedMillis));
       }
     }
     return true;

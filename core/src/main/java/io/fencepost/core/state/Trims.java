@@ -2,20 +2,30 @@ package io.fencepost.core.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.fencepost.core.port.KeptUpdates;
+import io.fencepost.core.port.KeptUpdates.Trimmed;
 import io.fencepost.protocol.BacklogEntryId;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.Intent;
 import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptEntries;
+import io.fencepost.protocol.KeptOutline;
+import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueImage;
+import io.fencepost.protocol.Step;
+import io.fencepost.protocol.StepPart;
 import io.fencepost.protocol.Witness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the confirmed updates as they leave one queue, and hands them over to be kept. All
@@ -23,6 +33,31 @@ import java.util.function.ToIntFunction;
  */
 public final class Trims {
   private static final int FULL_BLOCK_BYTES = 512 << 10;
+
+  private record Handed(Witness before, Supplier<List<QueueEntry>> updates) implements Trimmed {
+    @Override
+    public KeptEntries entries() {
+      return asKept(before, updates.get());
+    }
+
+    @Override
+    public long[] logIndexes() {
+      long[] indexes = updates.get().stream().mapToLong(QueueEntry::logIndex).toArray();
+      return Longs.contains(indexes, 0) ? new long[0] : indexes;
+    }
+
+    @Override
+    public KeptOutline outline() {
+      KeptOutline.Builder outline = KeptOutline.newBuilder().setBefore(before);
+      for (QueueEntry update : updates.get()) {
+        outline.addTokens(update.token()).addTimesMs(update.timeMillis());
+        if (update.replaces() != null) {
+          outline.putReplaces(update.token(), update.replaces());
+        }
+      }
+      return outline.build();
+    }
+  }
 
   private final ApplyQueue queue;
   private long count;
@@ -38,6 +73,40 @@ public final class Trims {
             ? image.getLastTrimmed()
             : Streams.findLast(queue.witnesses().oldestFirst().stream())
                 .orElse(Witness.getDefaultInstance());
+  }
+
+  /**
+   * The updates of an outline, or none if one of them is not in its log entry.
+   *
+   * @param logged for each update
+   */
+  public static KeptEntries filledIn(KeptOutline outline, int database, List<LogEntry> logged) {
+    List<QueueEntry> updates = new ArrayList<>();
+    for (int at = 0; at < outline.getTokensCount(); at++) {
+      QueueEntry update = find(outline, at, database, logged.get(at));
+      if (update == null) {
+        return KeptEntries.getDefaultInstance();
+      }
+      updates.add(update);
+    }
+    return asKept(outline.getBefore(), updates);
+  }
+
+  private static @Nullable QueueEntry find(
+      KeptOutline outline, int at, int database, LogEntry logged) {
+    long token = outline.getTokens(at);
+    for (Intent intent : logged.getIntentsList()) {
+      for (Step step : intent.getStepsList()) {
+        for (StepPart part : step.getPartsList()) {
+          if (step.getToken() == token && part.getDatabase() == database && !part.getAdopted()) {
+            ByteString replaces = outline.getReplacesMap().get(token);
+            return QueueEntry.of(
+                0, logged, 0, intent.getEntity(), step, part, replaces, outline.getTimesMs(at));
+          }
+        }
+      }
+    }
+    return null;
   }
 
   /** The number that the next one will get. */
@@ -104,12 +173,11 @@ public final class Trims {
         bytes += bytesOf.applyAsInt(updates.get(until++));
       }
       if (kept.hasRoom()) {
-        Witness before = last;
         Supplier<List<QueueEntry>> entries = later.apply(updates.subList(from, until));
         kept.keep(
             block.setFirst(count).setCount(until - from).build(),
             bytes,
-            () -> asKept(before, entries.get()));
+            new Handed(last, Suppliers.memoize(entries::get)));
       }
       count += until - from;
       last = writeOf.apply(updates.get(until - 1));

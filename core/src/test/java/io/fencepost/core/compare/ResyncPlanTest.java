@@ -172,7 +172,8 @@ class ResyncPlanTest {
     KeyTrace key = new KeyTraces(Settings.DEFAULTS.idempotencyKeyMillis()).ofAnyKey("a");
     row.setToken(5);
     queue(
-        new QueueEntry(1, "a", 6, 5, false, 0, 0, QUEUED, null, List.of(), false, key), List.of());
+        new QueueEntry(1, "a", 6, 5, false, 0, 0, 0, QUEUED, null, List.of(), false, key, null),
+        List.of());
 
     Repair repair = new RepairPlan(pair(), next, database.build(), word.build()).deciding();
 
@@ -187,7 +188,20 @@ class ResyncPlanTest {
         part(7),
         List.of(
             new QueueEntry(
-                0, "a", 6, 5, false, 0, 0, ByteString.EMPTY, replaces, charge, true, null)));
+                0,
+                "a",
+                6,
+                5,
+                false,
+                0,
+                0,
+                0,
+                ByteString.EMPTY,
+                replaces,
+                charge,
+                true,
+                null,
+                null)));
   }
 
   private void queue(QueueEntry part, List<QueueEntry> eventsBefore) {
@@ -199,7 +213,7 @@ class ResyncPlanTest {
 
   private static QueueEntry part(long token) {
     return new QueueEntry(
-        1, "a", token, token - 1, false, 0, 0, QUEUED, null, List.of(), false, null);
+        1, "a", token, token - 1, false, 0, 0, 0, QUEUED, null, List.of(), false, null, null);
   }
 
   private static Expected expecting(long token, long valueToken, ByteString value) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Json;
+import io.fencepost.protocol.ChildMapping;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.WithheldFields;
 import java.io.IOException;
@@ -30,6 +31,55 @@ class RowOverlayTest {
         .isEqualTo("{'by':1,'drugs':{'b':1},'stays':[{'bed':1,'by':1}],'tags':[{'new':1}]}");
     assertThatThrownBy(() -> adopted(backedUp, last, row.replace("'bed':1", "'bed':2")))
         .hasMessageContaining("An array of its row has changed");
+  }
+
+  @Test
+  void aFieldThatIsNeverStoredIsNotTakenForRemovedThoughTheReadSelectsOneColumn()
+      throws IOException {
+    String read = "SELECT doc FROM t WHERE id = :entity";
+
+    assertThat(
+            adopted(
+                read,
+                "{'by':1,'a':{'by':1},'b':1}",
+                "{'by':2,'a':{'by':2,'c':1}}",
+                "{'a':{'c':1}}"))
+        .isEqualTo("{'by':1,'a':{'by':1,'c':1}}");
+    assertThat(adopted(read, "{'by':1,'a':1}", "{'a':2}", "{'a':2}")).isEqualTo("{'a':2}");
+    assertThatThrownBy(
+            () ->
+                adopted(
+                    read, "{'a':[{'n':1,'by':1}]}", "{'a':[{'n':2,'by':1}]}", "{'a':[{'n':2}]}"))
+        .hasMessageContaining("An array of its row has changed");
+    assertThatThrownBy(() -> adopted(read, "{'by':1,'a':1}", "{'by':2}", "{}"))
+        .hasMessageContaining("lacks fields of its part");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          t.none | [{"id":2,"by":1},{"id":3},{"id":"1","v":1}] | [{"id":1,"v":7},{"id":2,"v":8},{"id":4,"v":9}] | [{"id":2,"by":1,"v":8},{"id":"1","v":7},{"id":4,"v":9}]
+          t.none | [{"id":1,"v":1}]                            | []                                             | []
+          t.id   | [{"id":1,"v":1}]                            | []                                             | [{"id":1,"v":1}]
+          t.v    | [{"id":1,"v":1}]                            | [{"id":1,"v":null}]                            | [{"id":1,"v":1}]
+          t.none | {"b":{"by":1},"a":{"v":1},"c":{}}           | {"a":{"v":null},"b":{"v":2}}                   | {"b":{"by":1,"v":2},"a":{"v":null}}
+          """)
+  void childRowsSpeakOnlyForTheKeysAndTheMappedFieldsOfAList(
+      String unwritten, String saved, String rows, String kept) {
+    ChildMapping.Builder child =
+        ChildMapping.newBuilder().setTable("t").setKeyColumn("id").putFields("v", "v");
+    Database.Builder database = Database.newBuilder();
+    database
+        .getJdbcBuilder()
+        .getColumnsBuilder()
+        .putFields("n", "n")
+        .putChildren("list", child.setAsObject(rows.startsWith("{")).build());
+    String part = "{\"n\":1,\"list\":%s}";
+
+    assertThat(overlay(database, part.formatted(saved), part.formatted(rows), unwritten))
+        .isEqualTo(part.formatted(kept));
   }
 
   @ParameterizedTest
@@ -171,12 +221,13 @@ class RowOverlayTest {
   }
 
   private static String adopted(String part, String last, String row) throws IOException {
+    return adopted("SELECT get(:entity)", part, last, row);
+  }
+
+  private static String adopted(String read, String part, String last, String row)
+      throws IOException {
     Database.Builder database = Database.newBuilder();
-    database
-        .getJdbcBuilder()
-        .getStatementsBuilder()
-        .setWrite("CALL put(:value)")
-        .setRead("SELECT get(:entity)");
+    database.getJdbcBuilder().getStatementsBuilder().setWrite("CALL put(:value)").setRead(read);
     var withheld = WithheldFields.of(Json.parse(quoted(last)), Json.parse(quoted(row)));
     return RowOverlay.of(
             database.build(), quoted(part), quoted(row), List.of(), Optional.of(withheld))

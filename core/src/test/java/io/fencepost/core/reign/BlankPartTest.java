@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.core.patch.PatchTurn;
+import io.fencepost.core.request.Chronicle;
 import io.fencepost.core.request.PartCheck;
 import io.fencepost.core.state.RecordDraft;
 import io.fencepost.protocol.Database;
@@ -36,7 +37,7 @@ final class BlankPartTest {
   @Test
   void anotherImportAdoptsTheRowOfTheBlankPartAloneAndUntilThenItIsUnknown() {
     HeldRow row = HeldRow.newBuilder().setValue(VALUE).build();
-    PatchTurn turn = PatchTurn.run(RECORD, List.of(), 9, Map.of(), PartCheck.NONE);
+    PatchTurn turn = PatchTurn.run(RECORD, List.of(), 9, Map.of(), PartCheck.NONE, Chronicle.NONE);
     for (int database = 1; database <= 3; database++) {
       Database described = Database.newBuilder().setId(database).build();
       assertThat(Adoption.of(row, RECORD, described))

@@ -12,7 +12,7 @@ import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
-import io.fencepost.protocol.StepPart;
+import io.fencepost.protocol.StoredQueueEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -78,7 +78,12 @@ class EarlierLossesTest {
   }
 
   private void update(long previous, long token) {
-    queue.add(ENTITY, token, StepPart.newBuilder().setPrevious(previous).build(), null, 0, 0);
+    queue.add(
+        QueueEntry.from(
+            queue.line().end(),
+            ENTITY,
+            token,
+            StoredQueueEntry.newBuilder().setPrevious(previous).build()));
   }
 
   private List<Fate> fates(long latest, long... versions) {

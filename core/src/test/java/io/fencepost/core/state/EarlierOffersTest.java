@@ -12,7 +12,7 @@ import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.RestoreAlarm;
-import io.fencepost.protocol.StepPart;
+import io.fencepost.protocol.StoredQueueEntry;
 import io.fencepost.protocol.Write;
 import java.util.List;
 import java.util.function.Predicate;
@@ -175,7 +175,12 @@ class EarlierOffersTest {
   }
 
   private void add(String entity, long token, long previous) {
-    queue.add(entity, token, StepPart.newBuilder().setPrevious(previous).build(), null, 0, 0);
+    queue.add(
+        QueueEntry.from(
+            queue.line().end(),
+            entity,
+            token,
+            StoredQueueEntry.newBuilder().setPrevious(previous).build()));
   }
 
   private List<QueueEntry> entries() {

@@ -7,10 +7,7 @@ import static io.fencepost.examples.tour.Checks.isRefused;
 import io.fencepost.client.Fencepost;
 import io.fencepost.examples.Dispensary;
 import io.fencepost.examples.Order;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -33,12 +30,17 @@ public final class Tour {
   }
 
   public static void main(String[] arguments) throws Exception {
-    System.out.println("Starting three nodes, PostgreSQL for pharmacy and MariaDB for billing.");
-    Tour tour = new Tour(new Hospital());
+    System.out.println(
+        "Starting three nodes, PostgreSQL for pharmacy and admissions, and MariaDB for billing.");
+    Hospital hospital = new Hospital();
+    Tour tour = new Tour(hospital);
     tour.moveIn();
     tour.dispenseThroughAnOutage();
     tour.parkAndRetry();
     tour.findABypass();
+    try (Fencepost fencepost = Fencepost.connect(hospital.endpoints())) {
+      new WardTour(hospital, fencepost).run();
+    }
     tour.moveBack();
     System.out.println("\nAll is well.");
   }
@@ -58,9 +60,9 @@ public final class Tour {
         "the guard triggers stop even an administrator",
         isRefused("through Fencepost", () -> pharmacy.asAdministrator(OLD_DISPENSE))
             && isRefused("through Fencepost", () -> billing.asAdministrator(OLD_CHARGE)));
-    add(pharmacy, " --import");
-    add(billing, "");
-    run("import pharmacy");
+    hospital.add(pharmacy, pharmacy.url(), " --import");
+    hospital.add(billing, billing.url(), "");
+    hospital.run("import pharmacy");
     try (Fencepost fencepost = Fencepost.connect(hospital.endpoints())) {
       String part = fencepost.get("patient/7").part("pharmacy").orElseThrow();
       check("patient/7 has its row as its part: " + part, part.contains("300"));
@@ -105,7 +107,7 @@ public final class Tour {
         "it lists patient/8, with MariaDB's own words about the constraint has_tariff",
         () -> hospital.fencepost(0, parked).matches("(?s).*patient/8 .*has_tariff.*"));
     billing.asAdministrator("INSERT INTO tariffs VALUES ('APIXABAN')");
-    run("database retry billing");
+    hospital.run("database retry billing");
     checkSoon(
         "with the tariff added, both charges arrive, in order",
         () -> charges(8).equals(List.of("night/1", "night/2")));
@@ -116,15 +118,15 @@ public final class Tour {
     pharmacy.asAdministrator("SET session_replication_role = replica; " + OLD_DISPENSE);
     check(
         "it exits with 3, and lists patient/9 as different",
-        run(DIFFERS, "database verify pharmacy").matches("(?s).*patient/9 +different.*"));
-    run("database resync pharmacy --replace-changed");
+        hospital.run(DIFFERS, "database verify pharmacy").matches("(?s).*patient/9 +different.*"));
+    hospital.run("database resync pharmacy --replace-changed");
     check("the row is as Fencepost has it again", tabletsLeft(9) == 298);
   }
 
   private void moveBack() throws Exception {
-    System.out.println("\n5. The way back");
+    System.out.println("\n9. The way back, for pharmacy and billing");
     for (Department department : List.of(pharmacy, billing)) {
-      run("database remove " + department.name() + " --yes");
+      hospital.run("database remove " + department.name() + " --yes");
       department.runScript("way-back.sql");
     }
     pharmacy.asOldApplication(OLD_DISPENSE);
@@ -132,29 +134,6 @@ public final class Tour {
     check(
         "the old application goes on from where Fencepost stopped",
         tabletsLeft(9) == 297 && charges(9).size() == 2 && charges(7).size() == 300);
-  }
-
-  private void add(Department department, String flags) throws IOException {
-    String name = department.name();
-    Path options = hospital.write(name + ".json", department.file("options.json"));
-    Path password = hospital.savePassword(name, Department.PASSWORD);
-    String command =
-        "database add %1$s URL --options %1$s.json --password-file FILE%2$s".formatted(name, flags);
-    System.out.println("  $ fencepost " + command);
-    List<String> words = new ArrayList<>(List.of(command.split(" ", -1)));
-    words.set(words.indexOf("URL"), department.url());
-    words.set(words.indexOf("FILE"), password.toString());
-    words.set(words.indexOf(name + ".json"), options.toString());
-    hospital.fencepost(0, words);
-  }
-
-  private void run(String command) {
-    run(0, command);
-  }
-
-  private String run(int exitCode, String command) {
-    System.out.println("  $ fencepost " + command);
-    return hospital.fencepost(exitCode, List.of(command.split(" ", -1)));
   }
 
   private int tabletsLeft(int patientId) throws SQLException {

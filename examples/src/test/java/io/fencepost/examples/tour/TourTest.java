@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +40,31 @@ class TourTest {
     assertThat(temporary).isEmptyDirectory();
     assertThat(ProcessHandle.allProcesses())
         .noneMatch(it -> it.info().commandLine().orElse("").contains(temporary.toString()));
+  }
+
+  @Test
+  void eachSnippetOfTheWorkedHospitalIsFromAFileThatRuns() throws Exception {
+    Map<String, String> sources =
+        Map.of(
+            "sql", "src/main/resources/admissions/existing.sql",
+            "json", "src/main/resources/admissions/options.json",
+            "java", "src/main/java/io/fencepost/examples/Admissions.java",
+            "console", "README.md");
+    List<MatchResult> snippets =
+        Pattern.compile("(?s)```(\\w*)\n(.*?)```")
+            .matcher(Files.readString(Path.of("../docs/hospital.md")))
+            .results()
+            .toList();
+
+    assertThat(snippets).map(it -> it.group(1)).hasSameElementsAs(sources.keySet());
+    for (MatchResult snippet : snippets) {
+      assertThat(withoutIndents(Files.readString(Path.of(sources.get(snippet.group(1))))))
+          .contains(withoutIndents(snippet.group(2)));
+    }
+  }
+
+  private static String withoutIndents(String text) {
+    return text.replaceAll("(?m)^ +", "");
   }
 
   @ParameterizedTest

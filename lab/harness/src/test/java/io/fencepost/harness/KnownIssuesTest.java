@@ -10,11 +10,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** No result of a case can fail CI, so this keeps their list and the README in step. */
+/** No result of a case can fail CI, so this keeps their list and the manual in step. */
 class KnownIssuesTest {
   private static final Path ROOT = Path.of("../..");
-  private static final Pattern ENTRY =
-      Pattern.compile("(?m)^- \\*\\*([A-Z]+\\d+(, \\w+)*)\\.\\*\\*");
+  private static final Pattern ENTRY = Pattern.compile("<!-- ([A-Z]+\\d+(, \\w+)*) -->");
 
   @Test
   void everyListedCaseCanBeRun() throws IOException {
@@ -29,13 +28,13 @@ class KnownIssuesTest {
     List<String> listed = listedCases().stream().map(name -> name.split("-", 2)[0]).toList();
     List<String> described =
         ENTRY
-            .matcher(Files.readString(ROOT.resolve("README.md")))
+            .matcher(Files.readString(ROOT.resolve("docs/limits.md")))
             .results()
             .flatMap(entry -> Stream.of(entry.group(1).split(", ")))
             .toList();
 
     assertThat(described)
-        .as("the known issues of README.md, against lab/cases/expected-to-fail")
+        .as("the known issues of docs/limits.md, against lab/cases/expected-to-fail")
         .containsExactlyInAnyOrderElementsOf(listed);
   }
 

@@ -62,15 +62,20 @@ public final class DatabaseServer implements AutoCloseable {
   private final ServerFolder folder;
   private final InetSocketAddress address;
   private final int memoryMegabytes;
-  private final String adminPassword = UUID.randomUUID().toString();
+  private final String adminPassword;
 
   private @Nullable ServerProcess process;
   private @Nullable Freeze freeze;
   private @Nullable ServerSocket claim;
 
   private DatabaseServer(
-      Kind kind, ServerFolder folder, InetSocketAddress address, int memoryMegabytes)
+      Kind kind,
+      ServerFolder folder,
+      InetSocketAddress address,
+      int memoryMegabytes,
+      String adminPassword)
       throws IOException {
+    this.adminPassword = adminPassword;
     this.kind = kind;
     this.engine = kind == Kind.POSTGRES ? new Postgres() : new MariaDb();
     this.folder = folder;
@@ -80,9 +85,7 @@ public final class DatabaseServer implements AutoCloseable {
 
   /** Starts a small server on a free port, with its files below {@code folder}. */
   public static DatabaseServer start(Kind kind, Path folder) {
-    Path own = folder.toAbsolutePath().resolve(kind.name() + "-" + UUID.randomUUID());
-    var files = new ServerFolder(own.resolve("data"), own.resolve("server.log"));
-    DatabaseServer server = install(kind, files);
+    DatabaseServer server = install(kind, filesBelow(folder, kind));
     server.restart();
     return server;
   }
@@ -100,12 +103,49 @@ public final class DatabaseServer implements AutoCloseable {
   public static DatabaseServer install(
       Kind kind, ServerFolder folder, InetSocketAddress address, int memoryMegabytes) {
     try {
-      var server = new DatabaseServer(kind, folder, address, memoryMegabytes);
+      var server =
+          new DatabaseServer(kind, folder, address, memoryMegabytes, UUID.randomUUID().toString());
       folder.create();
       server.engine.install(folder, server.adminPassword);
       return server;
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  /** Starts an asynchronous standby of this PostgreSQL, with its files below {@code parent}. */
+  public DatabaseServer startStandby(Path parent) {
+    ServerFolder files = filesBelow(parent, kind);
+    ServerSocket itsClaim = claimPort();
+    var itsAddress = new InetSocketAddress("127.0.0.1", itsClaim.getLocalPort() - 1);
+    try {
+      var standby = new DatabaseServer(kind, files, itsAddress, memoryMegabytes, adminPassword);
+      standby.claim = itsClaim;
+      files.create();
+      files.run(
+          new Postgres().program("pg_basebackup"),
+          "--dbname=host=127.0.0.1 port=%d user=admin password=%s".formatted(port(), adminPassword),
+          "--pgdata=" + files.data(),
+          "--checkpoint=fast",
+          "--no-sync",
+          "--write-recovery-conf");
+      standby.restart();
+      return standby;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  /** From now on this standby gets nothing more, as if its link were cut. */
+  public void stopFollowing() {
+    restartWith("--primary_conninfo=");
+  }
+
+  /** Returns once this standby takes writes. */
+  public void promote() throws SQLException {
+    try (Connection connection = connectAsAdmin();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SELECT pg_promote()");
     }
   }
 
@@ -249,6 +289,11 @@ public final class DatabaseServer implements AutoCloseable {
     if (claim != null) {
       unchecked(claim::close);
     }
+  }
+
+  private static ServerFolder filesBelow(Path folder, Kind kind) {
+    Path own = folder.toAbsolutePath().resolve(kind.name() + "-" + UUID.randomUUID());
+    return new ServerFolder(own.resolve("data"), own.resolve("server.log"));
   }
 
   private void awaitConnection() throws IOException {

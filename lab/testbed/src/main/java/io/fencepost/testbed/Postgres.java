@@ -32,6 +32,7 @@ public final class Postgres implements Engine {
       """
       host all fencepost all trust
       host all all all scram-sha-256
+      host replication admin all scram-sha-256
       """;
 
   private static final String ACCOUNTS =

@@ -57,6 +57,7 @@ public final class ApiServer implements AutoCloseable {
 
   private final Exchanges exchanges;
   private final Detours detours;
+  private final Guests guests;
   private final CoordinatorService calls;
   private final Server server;
   private final InetSocketAddress address;
@@ -76,6 +77,7 @@ public final class ApiServer implements AutoCloseable {
     this.tls = policy.tls();
     long budgetBytes = KeptRequests.bytesForWaitingCallers();
     Admission admission = new Admission(budgetBytes);
+    guests = new Guests(() -> host.identity().getCharter().getAccess(), host.accessLog());
     detours = new Detours(() -> host.identity().getCharter(), policy, admission);
     exchanges = new Exchanges(host, admission, budgetBytes);
     calls = new CoordinatorService(host);
@@ -85,7 +87,7 @@ public final class ApiServer implements AutoCloseable {
         .decorator(new CrossSite(hostNames))
         .setHeader(HttpHeaderNames.CACHE_CONTROL, "no-store");
     builder.childChannelPipelineCustomizer(
-        pipeline -> pipeline.addFirst(new Sniffer(exchanges, detours), new ExpectHeader()));
+        pipeline -> pipeline.addFirst(new Sniffer(exchanges, detours, guests), new ExpectHeader()));
     builder
         .route()
         .path("/" + CoordinatorGrpc.getExchangeMethod().getFullMethodName())
@@ -97,10 +99,13 @@ public final class ApiServer implements AutoCloseable {
         GrpcService.builder()
             .addService(guardRequests(calls.definition()))
             .addService(errands.count(new AdminService(host)))
-            .addService(errands.count(new PlacementService(host)))
+            .addService(errands.count(new PlacementService(host, guests)))
             .addService(errands.count(new ImportService(host)))
             .addService(errands.count(new ComparisonService(host)))
             .addService(errands.count(new ParkingService(host)))
+            .addService(errands.count(new TrailService(host)))
+            .addService(errands.count(new ErasureService(host)))
+            .addService(errands.count(new ListingService(host)))
             .addService(errands.count(new MergeService(host)))
             .addService(errands.count(new KeptService(host)))
             .addService(errands.count(new BackupService(host)))
@@ -111,11 +116,14 @@ public final class ApiServer implements AutoCloseable {
             .build(),
         service -> service.decorate(ApiServer::serveQuietly).decorate(ArrivingCalls::new));
     EntityService entities = new EntityService(host);
-    builder.serviceUnder("/v1/entities", entities).service("/v1/entities", entities);
+    builder.serviceUnder("/v1/entities", entities);
+    builder.service(
+        "/v1/entities",
+        OperatorPages.readOnly((context, request) -> EntityList.serve(host, context)));
     new OperatorPages(host, new Metrics(exchanges, admission, host)).addTo(builder);
     ConsoleFiles.addTo(builder);
     builder.service(OpenApiPage.PATH, OperatorPages.readOnly(new OpenApiPage()));
-    tls.ifPresent(own -> TlsGate.addTo(builder, own));
+    tls.ifPresent(own -> TlsGate.addTo(builder, own, guests));
     builder.decorator(HttpConnection::serve);
     builder.childChannelPipelineCustomizer(pipeline -> HttpConnection.addTo(pipeline, admission));
     server = builder.build();
@@ -189,6 +197,11 @@ public final class ApiServer implements AutoCloseable {
   /** Tells clients that the members have changed, so that they connect before a leader moves. */
   public void announceMembers(ClusterMap news) {
     exchanges.announce(news);
+  }
+
+  /** Hangs up on the certificates that the node's charter denies. It does not block. */
+  public void dropDenied() {
+    guests.dropDenied();
   }
 
   /** Hangs up on all who wait for an answer, so that they turn away as from a dead node. */

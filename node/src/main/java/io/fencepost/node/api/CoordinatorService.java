@@ -49,8 +49,8 @@ final class CoordinatorService {
   }
 
   private void call(Request sent, StreamObserver<Response> observer) {
-    Request request = RequestForms.received(sent);
     ServiceRequestContext context = ServiceRequestContext.current();
+    Request request = Senders.stampUnlessPassedOn(RequestForms.received(sent), Senders.of(context));
     // Callers hang up on a waiting lock as a matter of course.
     context.setShouldReportUnloggedExceptions(false);
     Ticket ticket = Ticket.of(context);

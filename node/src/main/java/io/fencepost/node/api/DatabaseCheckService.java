@@ -269,7 +269,11 @@ final class DatabaseCheckService extends DatabaseCheckGrpc.DatabaseCheckImplBase
 
   /** The mark may be missing, or go with a restore. */
   private Finding awaitRest(Database database, long sinceNanos) {
-    while (!isAtRest(database)) {
+    Optional<CompletableFuture<?>> looks =
+        host.router()
+            .flatMap(open -> open.shards().targetIfListed(database))
+            .map(Target::looksUnderWay);
+    while (!looks.map(CompletableFuture::isDone).orElse(true) || !isAtRest(database)) {
       if (System.nanoTime() - sinceNanos > TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS)) {
         return Findings.problem(Findings.REST, "It may still deliver.");
       }

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.StringValue;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.tls.Bearer;
 import io.fencepost.protocol.wire.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -125,11 +126,18 @@ final class Detour extends SimpleChannelInboundHandler<ByteBuf> {
           if (done.isSuccess()) {
             member = far;
             far.closeFuture().addListener(closed -> client.close());
+            TlsGate.callerOn(client).ifPresent(caller -> introduce(caller, far));
             pass(early, client, far);
           } else {
             client.close();
           }
         });
+  }
+
+  /** The member sees only this node's certificate, which has every right. */
+  private static void introduce(Bearer caller, Channel far) {
+    byte[] frame = Frame.encode(List.of(new Frame(Frame.ON_BEHALF, caller.asSender())));
+    far.write(Unpooled.wrappedBuffer(frame)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
   /** While the receiver is backed up, the sender is not read. */

@@ -1,5 +1,6 @@
 package io.fencepost.node.api;
 
+import io.fencepost.node.audit.AccessLog;
 import io.fencepost.protocol.Read;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
@@ -51,7 +52,10 @@ final class Drill {
 
   private static byte[] read(long id) {
     Request.Builder request =
-        Request.newBuilder().setId(id).setEntity("warm-up-" + id).setRead(Read.newBuilder());
+        Request.newBuilder()
+            .setId(id)
+            .setEntity(AccessLog.WARM_UP_KEYS + id)
+            .setRead(Read.newBuilder());
     return Frame.encode(List.of(Frame.message(request.build())));
   }
 

@@ -7,6 +7,7 @@ import io.fencepost.protocol.ClusterMap;
 import io.fencepost.protocol.LoopLag;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.Sender;
 import io.fencepost.protocol.wire.Frame;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,33 +72,35 @@ final class Exchange implements Caller {
 
   private final Exchanges exchanges;
   private final String name;
-  private final ScheduledExecutorService loop;
+  private final Supplier<ScheduledExecutorService> loop;
   private final Outbox outbox;
   private final Runnable writer = this::write;
-  private final Runnable wakeWriter;
   private final AtomicBoolean watchedForStall = new AtomicBoolean();
   private volatile boolean gone;
   private volatile Carrier carrier;
+  private volatile Runnable wakeWriter;
 
   // Only the event loop touches the rest.
   private final Unanswered unanswered;
+  private @Nullable Sender sender;
   private int halfReadBytes;
   private boolean paused;
   private long writes;
   private boolean dropped;
   private @Nullable Future<?> stallCheck;
 
-  Exchange(Exchanges exchanges, String name, ScheduledExecutorService loop, Carrier carrier) {
+  /**
+   * @param loop gives another only between {@link #tryLeaveLoop} and {@link #arrivedOnLoop}
+   */
+  Exchange(
+      Exchanges exchanges, String name, Supplier<ScheduledExecutorService> loop, Carrier carrier) {
     this.exchanges = exchanges;
     this.name = name;
     this.loop = loop;
     this.carrier = carrier;
-    wakeWriter =
-        Loop.current()
-            .<Runnable>map(own -> own.duty(Stage.CLIENTS, this::writeOrDrop)::wake)
-            .orElse(() -> loop.execute(writer));
+    wakeWriter = wakerOnThisLoop();
     outbox = exchanges.newOutbox();
-    unanswered = exchanges.newUnanswered(name, () -> LoopLag.nanosOf(loop));
+    unanswered = exchanges.newUnanswered(name, () -> LoopLag.nanosOf(loop.get()));
   }
 
   @Override
@@ -120,7 +124,7 @@ final class Exchange implements Caller {
       wakeWriter.run();
     }
     if (outbox.heldBytes() > PAUSE_BYTES && !watchedForStall.getAndSet(true)) {
-      loop.execute(this::watchForStall);
+      onLoop(this::watchForStall);
     }
     exchanges.enforceBudget();
   }
@@ -147,7 +151,7 @@ final class Exchange implements Caller {
     gone = true;
     outbox.close();
     exchanges.remove(this);
-    loop.execute(
+    onLoop(
         () -> {
           dropped = true;
           if (stallCheck != null) {
@@ -160,7 +164,13 @@ final class Exchange implements Caller {
         });
   }
 
-  void received(Request request) {
+  /** All later requests are that party's. Null stands for a port without TLS. */
+  void identify(@Nullable Sender party) {
+    sender = party;
+  }
+
+  void received(Request claimed) {
+    Request request = Senders.stamp(claimed, sender);
     if (request.hasCancel()) {
       if (unanswered.contains(request.getId())) {
         exchanges.submit(request, this);
@@ -187,6 +197,35 @@ final class Exchange implements Caller {
     return unanswered.isEmpty() && outbox.isIdle();
   }
 
+  /** It succeeds only while nothing is being written. Answers then wait for the arrival. */
+  boolean tryLeaveLoop() {
+    return outbox.tryHoldWriter();
+  }
+
+  void arrivedOnLoop() {
+    wakeWriter = wakerOnThisLoop();
+    wakeWriter.run();
+  }
+
+  /** The task follows a stream that moves before its turn. Any thread may call. */
+  void onLoop(Runnable task) {
+    ScheduledExecutorService asked = loop.get();
+    asked.execute(
+        () -> {
+          if (asked.equals(loop.get())) {
+            task.run();
+          } else {
+            onLoop(task);
+          }
+        });
+  }
+
+  private Runnable wakerOnThisLoop() {
+    return Loop.current()
+        .<Runnable>map(own -> own.duty(Stage.CLIENTS, this::writeOrDrop)::wake)
+        .orElse(() -> onLoop(writer));
+  }
+
   private boolean isBackedUp() {
     return outbox.heldBytes() - halfReadBytes > PAUSE_BYTES;
   }
@@ -197,7 +236,11 @@ final class Exchange implements Caller {
     }
     long writesBefore = writes;
     stallCheck =
-        loop.schedule(() -> dropIfStalled(writesBefore), STALL_LIMIT.toSeconds(), TimeUnit.SECONDS);
+        loop.get()
+            .schedule(
+                () -> onLoop(() -> dropIfStalled(writesBefore)),
+                STALL_LIMIT.toSeconds(),
+                TimeUnit.SECONDS);
   }
 
   private void dropIfStalled(long writesBefore) {

@@ -44,7 +44,7 @@ final class GrpcExchange implements Exchange.Carrier, Subscriber<HttpObject> {
   private GrpcExchange(Exchanges exchanges, Ticket ticket, String name, EventLoop loop) {
     this.ticket = ticket;
     out.write(HEADERS);
-    exchange = new Exchange(exchanges, name, loop, this);
+    exchange = new Exchange(exchanges, name, () -> loop, this);
   }
 
   static HttpResponse serve(
@@ -56,6 +56,7 @@ final class GrpcExchange implements Exchange.Carrier, Subscriber<HttpObject> {
     EventLoop loop = context.eventLoop().withoutContext();
     GrpcExchange stream =
         new GrpcExchange(exchanges, Ticket.of(context), ApiServer.callerName(context), loop);
+    stream.exchange.identify(Senders.of(context));
     if (!exchanges.tryAdd(stream.exchange)) {
       return HttpResponse.of(NO_ROOM);
     }

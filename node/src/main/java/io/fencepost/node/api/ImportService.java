@@ -34,6 +34,11 @@ import java.util.stream.Stream;
 final class ImportService extends ImportGrpc.ImportImplBase {
   static final int PAGE_ROWS = 4_096;
 
+  /** A page still reaches the next landmark if some rows have been inserted before it. */
+  private static final int ROWS_BETWEEN_LANDMARKS = PAGE_ROWS - 256;
+
+  private static final int LANDMARKS_AT_ONCE = 4;
+
   private static final HeldRow WITHOUT_KEY =
       HeldRow.newBuilder()
           .setEntity("NULL")
@@ -67,6 +72,13 @@ final class ImportService extends ImportGrpc.ImportImplBase {
     RowSource source = request.getAsOnlooker() ? target.onlooker() : target;
     if (request.getWithoutKey()) {
       return target.hasRowWithoutKey().thenApply(has -> has ? List.of(WITHOUT_KEY) : List.of());
+    }
+    if (request.getLandmarks()) {
+      return target
+          .landmarks(request.getAfter(), ROWS_BETWEEN_LANDMARKS, LANDMARKS_AT_ONCE)
+          .thenApply(
+              keys -> keys.stream().map(it -> HeldRow.newBuilder().setEntity(it).build()).toList())
+          .exceptionally(unavailable -> List.of());
     }
     if (request.getTokens()) {
       return source.tokens(request.getAfter(), PAGE_ROWS);

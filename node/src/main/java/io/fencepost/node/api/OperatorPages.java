@@ -68,7 +68,7 @@ final class OperatorPages {
   }
 
   /** A shard that has no leader anywhere is no reason to drop this node, and so every node. */
-  private HttpResponse readiness(ServiceRequestContext context) {
+  static void requireReady(Host host, ServiceRequestContext context) {
     Optional<String> sickness = host.sickness();
     if (sickness.isPresent()) {
       throw Problem.of(Code.NO_QUORUM, "This node is sick: %s.".formatted(sickness.get()));
@@ -77,16 +77,21 @@ final class OperatorPages {
         .anyMatch(it -> it.getRestoreStage() == Database.RestoreStage.WAITING)) {
       throw Problem.of(Restored.WAITING);
     }
-    List<Integer> leaderless = router().leaderlessShards();
+    Router router = routerOf(host);
+    List<Integer> leaderless = router.leaderlessShards();
     if (!leaderless.isEmpty()
         && ("all".equals(context.queryParam("shards"))
-            || leaderless.size() == router().owners().size()
-            || router().shards().health().reachesFewerThanAPeer())) {
+            || leaderless.size() == router.owners().size()
+            || router.shards().health().reachesFewerThanAPeer())) {
       throw Problem.of(
           Code.NO_QUORUM,
           "This node reaches no leader for shards %s. See `fencepost status`."
               .formatted(leaderless));
     }
+  }
+
+  private HttpResponse readiness(ServiceRequestContext context) {
+    requireReady(host, context);
     return HttpResponse.of("ready\n");
   }
 
@@ -140,10 +145,14 @@ final class OperatorPages {
   }
 
   private Router router() {
-    return host.router().orElseThrow(() -> Problem.of(Code.NO_QUORUM, whyNoRouter()));
+    return routerOf(host);
   }
 
-  private String whyNoRouter() {
+  private static Router routerOf(Host host) {
+    return host.router().orElseThrow(() -> Problem.of(Code.NO_QUORUM, whyNoRouter(host)));
+  }
+
+  private static String whyNoRouter(Host host) {
     return host.identity().hasCharter()
         ? "This node is starting. Try again, or ask another node."
         : Host.NOT_A_MEMBER;

@@ -69,6 +69,13 @@ final class Outbox {
     return heldBytes;
   }
 
+  /** If the writer sleeps, nobody is told to wake it until it has taken a batch again. */
+  synchronized boolean tryHoldWriter() {
+    boolean held = !writerAwake && !sealed;
+    writerAwake |= held;
+    return held;
+  }
+
   synchronized boolean isIdle() {
     return !writerAwake;
   }

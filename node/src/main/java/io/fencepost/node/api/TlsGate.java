@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * TLS on the API port, around all three of its protocols. Nothing behind it sees a byte until the
- * caller has proved who it is, and each call is then held against {@link Access}.
+ * caller has proved who it is, and each call is then held against {@link Access} and the access
+ * list.
  */
 final class TlsGate extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(TlsGate.class);
@@ -36,9 +37,11 @@ final class TlsGate extends ChannelInboundHandlerAdapter {
 
   private final SSLEngine engine;
   private final Expiries expiries;
+  private final Guests guests;
   private boolean identified;
 
-  private TlsGate(SSLEngine engine, Expiries expiries) {
+  private TlsGate(SSLEngine engine, Expiries expiries, Guests guests) {
+    this.guests = guests;
     this.expiries = expiries;
     this.engine = engine;
   }
@@ -47,14 +50,14 @@ final class TlsGate extends ChannelInboundHandlerAdapter {
    * Call it after all that it guards: the latest decorator is the first to run, and so is the
    * latest handler.
    */
-  static void addTo(ServerBuilder server, Tls tls) {
-    server.decorator(TlsGate::serveIfAllowed);
+  static void addTo(ServerBuilder server, Tls tls, Guests guests) {
+    server.decorator((route, context, request) -> serveIfAllowed(route, context, request, guests));
     server.childChannelPipelineCustomizer(
         pipeline -> {
           SslHandler cipher = new SslHandler(tls.serverEngine("h2", "http/1.1"));
           // A caller that is dropped for not reading must not keep its buffers any longer.
           cipher.setCloseNotifyFlushTimeoutMillis(1);
-          pipeline.addFirst(cipher, new TlsGate(cipher.engine(), tls.expiries()));
+          pipeline.addFirst(cipher, new TlsGate(cipher.engine(), tls.expiries(), guests));
         });
   }
 
@@ -70,11 +73,16 @@ final class TlsGate extends ChannelInboundHandlerAdapter {
   }
 
   private static HttpResponse serveIfAllowed(
-      HttpService route, ServiceRequestContext context, HttpRequest request) throws Exception {
+      HttpService route, ServiceRequestContext context, HttpRequest request, Guests guests)
+      throws Exception {
     String call = context.config().route().patternString();
-    return callerOf(context).filter(caller -> Access.allows(caller, call)).isPresent()
+    Optional<String> refusal =
+        callerOf(context)
+            .map(it -> guests.refusalOf(it, context.remoteAddress(), call))
+            .orElse(Optional.of(Access.REFUSAL));
+    return refusal.isEmpty()
         ? route.serve(context, request)
-        : CrossSite.refusal(request.headers(), Access.REFUSAL);
+        : CrossSite.refusal(request.headers(), refusal.get());
   }
 
   @Override
@@ -88,6 +96,7 @@ final class TlsGate extends ChannelInboundHandlerAdapter {
       }
       Channel channel = context.channel();
       channel.attr(CALLER).set(caller.get());
+      guests.arrived(channel, caller.get());
       // A node tells of its own certificate.
       if (caller.get().role() != Role.NODE) {
         expiries.opened(channel, caller.get());

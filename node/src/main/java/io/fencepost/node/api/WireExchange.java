@@ -8,6 +8,8 @@ import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Hello;
 import io.fencepost.protocol.Request;
+import io.fencepost.protocol.Sender;
+import io.fencepost.protocol.tls.Bearer;
 import io.fencepost.protocol.wire.Frame;
 import io.fencepost.protocol.wire.FrameException;
 import io.fencepost.protocol.wire.FrameReader;
@@ -22,9 +24,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,25 +44,31 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
   private final Channel channel;
   private final Exchange exchange;
   private final FrameReader frames = new FrameReader();
-  private final Future<?> keepAlive;
-  private final @Nullable Reading reading = Loop.current().map(Loop::reading).orElse(null);
+  private final Supplier<Loop> home;
+  private Future<?> keepAlive;
+  private boolean moving;
   private int postponedBytes;
+  private boolean mayActForAnother;
   private boolean greeted;
+  private boolean awaitsStart;
   private boolean heardSinceCheck;
   private boolean pinged;
   private boolean readSinceWrite;
   private long firstReadSinceWriteNanos;
 
-  WireExchange(Exchanges exchanges, String name, Channel channel) {
+  /**
+   * @param home tells to which loop it should move, if it is on one
+   */
+  WireExchange(Exchanges exchanges, String name, Channel channel, Supplier<Loop> home) {
     super(ByteBuf.class);
     this.exchanges = exchanges;
     this.channel = channel;
-    exchange = new Exchange(exchanges, name, channel.eventLoop(), this);
-    long millis = ApiServer.PING_INTERVAL.toMillis();
-    keepAlive =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(this::checkSilence, millis, millis, TimeUnit.MILLISECONDS);
+    this.home = home;
+    exchange = new Exchange(exchanges, name, channel::eventLoop, this);
+    Sender peer = TlsGate.callerOn(channel).map(Bearer::asSender).orElse(null);
+    exchange.identify(peer);
+    mayActForAnother = Senders.isNode(peer);
+    keepAlive = watchForSilence();
   }
 
   @Override
@@ -76,6 +85,7 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
     }
     heardSinceCheck = true;
     byte[] read = ByteBufUtil.getBytes(bytes);
+    Reading reading = Loop.current().map(Loop::reading).orElse(null);
     if (reading == null || reading.hasTime()) {
       handle(read);
     } else {
@@ -87,6 +97,14 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void frame(int kind, FrameReader.Body body) throws FrameException {
+    if (!greeted && kind == Frame.ON_BEHALF) {
+      if (!mayActForAnother) {
+        throw new FrameException(Code.FORBIDDEN, "Only a node may call on another's behalf.");
+      }
+      mayActForAnother = false;
+      exchange.identify(body.as(Sender.getDefaultInstance()));
+      return;
+    }
     if (!greeted) {
       greet(body.as(Hello.getDefaultInstance()));
       return;
@@ -94,7 +112,7 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
     switch (kind) {
       case Frame.MESSAGE ->
           exchange.received(RequestForms.received(body.as(Request.getDefaultInstance())));
-      case Frame.MAP -> exchange.send(new Frame(Frame.MAP, map(body)));
+      case Frame.MAP -> describe(body.as(DescribeRequest.getDefaultInstance()));
       case Frame.PING -> exchange.send(Frame.empty(Frame.PONG));
       case Frame.PONG -> {}
       default ->
@@ -135,12 +153,19 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void resume() {
-    channel.config().setAutoRead(true);
+    channel.config().setAutoRead(!moving);
   }
 
-  /** Only the client ends a stream that is in order. */
+  /** Only the client ends a stream that is in order. But now it can move to another loop. */
   @Override
-  public void drained() {}
+  public void drained() {
+    Loop here = Loop.current().orElse(null);
+    if (here != null && here != home.get() && postponedBytes == 0 && exchange.tryLeaveLoop()) {
+      moving = true;
+      channel.config().setAutoRead(false);
+      channel.deregister().addListener(left -> goHomeFrom(here));
+    }
+  }
 
   @Override
   public void abort() {
@@ -150,6 +175,31 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public boolean carriesMaps() {
     return true;
+  }
+
+  /** What has been read since, and postponed, is for the old loop to handle. */
+  private void goHomeFrom(Loop here) {
+    keepAlive.cancel(false);
+    Loop next = postponedBytes == 0 ? home.get() : here;
+    next.netty().register(channel).addListener(came -> arrive());
+  }
+
+  private void arrive() {
+    moving = false;
+    if (channel.isRegistered() && channel.isActive()) {
+      keepAlive = watchForSilence();
+      exchange.arrivedOnLoop();
+      readOnIfThereIsRoom();
+    } else {
+      exchange.drop();
+    }
+  }
+
+  private Future<?> watchForSilence() {
+    long millis = ApiServer.PING_INTERVAL.toMillis();
+    return channel
+        .eventLoop()
+        .scheduleWithFixedDelay(this::checkSilence, millis, millis, TimeUnit.MILLISECONDS);
   }
 
   private void handle(byte[] read) {
@@ -174,8 +224,14 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
 
   private void afterReading() {
     showLife();
+    readOnIfThereIsRoom();
+  }
+
+  private void readOnIfThereIsRoom() {
     boolean readsItsAnswers = exchange.afterReading(frames.heldBytes() + postponedBytes);
-    channel.config().setAutoRead(readsItsAnswers && postponedBytes < MOST_POSTPONED_BYTES);
+    channel
+        .config()
+        .setAutoRead(!moving && readsItsAnswers && postponedBytes < MOST_POSTPONED_BYTES);
   }
 
   private void greet(Hello hello) throws FrameException {
@@ -188,10 +244,33 @@ final class WireExchange extends SimpleChannelInboundHandler<ByteBuf>
     greeted = true;
   }
 
-  private ClusterMap map(FrameReader.Body question) throws FrameException {
-    return exchanges
-        .map(question.as(DescribeRequest.getDefaultInstance()))
-        .orElseThrow(() -> new FrameException(Code.NO_QUORUM, Host.NOT_A_MEMBER));
+  /** One question may wait for the node's start. Pings are answered meanwhile. */
+  private void describe(DescribeRequest question) throws FrameException {
+    CompletableFuture<Void> started = exchanges.whenStarted();
+    if (started.isDone() || awaitsStart) {
+      sendMap(question);
+    } else {
+      awaitsStart = true;
+      started.thenRunAsync(() -> sendMapLate(question), exchange::onLoop);
+    }
+  }
+
+  private void sendMapLate(DescribeRequest question) {
+    try {
+      if (!exchange.isGone()) {
+        sendMap(question);
+      }
+    } catch (FrameException refused) {
+      end(refused.failure());
+    }
+  }
+
+  private void sendMap(DescribeRequest question) throws FrameException {
+    ClusterMap map =
+        exchanges
+            .map(question)
+            .orElseThrow(() -> new FrameException(Code.NO_QUORUM, Host.NOT_A_MEMBER));
+    exchange.send(new Frame(Frame.MAP, map));
   }
 
   /** On a slow link a client's ping is stuck behind its requests, so they count as one. */

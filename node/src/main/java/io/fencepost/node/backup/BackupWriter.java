@@ -182,6 +182,15 @@ public final class BackupWriter implements AutoCloseable {
     return manifest;
   }
 
+  /** Whether the folder holds no file but those of that backup, even after a power cut. */
+  public boolean holdsOnly(BackupManifest backup) throws IOException {
+    DurableFiles.sync(folder.files());
+    DurableFiles.sync(folder.root());
+    Set<Path> own = BackupFolder.filesOf(backup).map(folder::pathOf).collect(Collectors.toSet());
+    return MoreFiles.listFiles(folder.files()).stream()
+        .allMatch(file -> own.contains(file) || !isNamed(file, BackupFolder.SHA_256));
+  }
+
   /** Since the backup began. */
   public long copiedBytes() {
     return copiedBytes.sum();

@@ -8,7 +8,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's part in backups and restores. Any thread but a loop may call it. */
-public record Backups(Loans loans, Seeds seeds, LastBackup last) implements AutoCloseable {
+public record Backups(Loans loans, Seeds seeds, LastBackup last, FollowedBackups followed)
+    implements AutoCloseable {
   static final String FOLDER = "backup";
 
   private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
@@ -22,7 +23,8 @@ public record Backups(Loans loans, Seeds seeds, LastBackup last) implements Auto
     return new Backups(
         new Loans(shards.resolve("lent"), node, spareTime),
         Seeds.in(dataFolder),
-        new LastBackup(folder.resolve("last")));
+        new LastBackup(folder.resolve("last")),
+        new FollowedBackups(folder.resolve("followed")));
   }
 
   static void tryToDelete(Path folder) {

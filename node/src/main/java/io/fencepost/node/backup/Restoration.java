@@ -8,9 +8,11 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import io.fencepost.core.Shard;
+import io.fencepost.core.state.KeyPeriods;
 import io.fencepost.node.backup.RestoreSource.Piece;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.node.storage.SnapshotImage;
+import io.fencepost.protocol.AccessList;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Database.RestoreStage;
@@ -45,12 +47,14 @@ public final class Restoration {
   private final RestoreStage stage;
   private final long digest;
   private List<Database> databases;
+  private AccessList access;
   private long highestToken;
 
   public Restoration(RestoreSource source, boolean drill) throws IOException {
     this.source = source;
     stage = drill ? RestoreStage.DRILL : RestoreStage.WAITING;
     databases = source.charter().getDatabasesList();
+    access = source.charter().getAccess();
     long databasesVersion = source.charter().getDatabasesVersion();
     Hasher all = Hashing.sha256().newHasher().putBoolean(drill);
     for (Piece piece : source.pieces()) {
@@ -59,6 +63,7 @@ public final class Restoration {
       highestToken = Math.max(highestToken, image.getTokenCeiling());
       if (image.getDatabasesVersion() > databasesVersion) {
         databasesVersion = image.getDatabasesVersion();
+        access = image.getAccess();
         databases = image.getQueuesList().stream().map(QueueImage::getDatabase).toList();
       }
     }
@@ -97,6 +102,7 @@ public final class Restoration {
             .setHighestToken(highestToken + UNSEEN_TOKENS)
             .clearDatabases()
             .addAllDatabases(databases())
+            .setAccess(access)
             .setLastRemovedDatabase(highestId + SKIPPED_DATABASE_IDS)
             .setDatabasesVersion(1)
             .setVersion(Charters.FOUNDING_VERSION + changes);
@@ -116,7 +122,7 @@ public final class Restoration {
     Map<String, ByteSource> files =
         new TreeMap<>(Maps.transformValues(piece.files(), MoreFiles::asByteSource));
     ShardImage.Builder image = SnapshotImage.narrowed(imageOf(piece), piece.range()).toBuilder();
-    image.clearLineage().clearDatabasesVersion();
+    image.clearLineage().clearDatabasesVersion().setAccess(access);
     image
         .getQueuesBuilderList()
         .forEach(queue -> queue.setDatabase(held(queue.getDatabase())).clearImportBookmark());
@@ -147,9 +153,7 @@ public final class Restoration {
     before
         .getBornMsBySecondMap()
         .forEach((second, born) -> after.putBornMsBySecond(second + leapMillis / 1_000, born));
-    after
-        .getHorizonBuilder()
-        .setKeyPeriodFromMs(before.getHorizon().getKeyPeriodFromMs() + leapMillis);
+    after.setHorizon(KeyPeriods.afterLeap(before.getHorizon(), leapMillis));
   }
 
   private static ShardImage imageOf(Piece piece) throws IOException {

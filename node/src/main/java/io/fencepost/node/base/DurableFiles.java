@@ -13,6 +13,11 @@ import java.nio.file.StandardOpenOption;
 public final class DurableFiles {
   private DurableFiles() {}
 
+  /** Whether the file has a second name, which is a hard link. */
+  public static boolean isShared(Path file) throws IOException {
+    return !Files.getAttribute(file, "unix:nlink").equals(1);
+  }
+
   /** An interrupt would close a plain channel, which would pass for a bad disk. */
   public static void sync(Path fileOrFolder) throws IOException {
     try (AsynchronousFileChannel channel =

@@ -8,6 +8,8 @@ import io.fencepost.core.compare.Unanswerable;
 import io.fencepost.core.state.Rewinds;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Failure;
+import io.fencepost.protocol.KeysPage;
+import io.fencepost.protocol.ListKeysRequest;
 import io.fencepost.protocol.PreviewRewindRequest;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.Rewind;
@@ -47,6 +49,12 @@ public final class Leader {
             },
             shardThread)
         .thenCompose(answer -> answer);
+  }
+
+  /** It too completes on the shard's thread. */
+  public CompletableFuture<KeysPage> listKeys(ListKeysRequest request) {
+    return CompletableFuture.supplyAsync(() -> shard.listKeys(request), shardThread)
+        .thenCompose(page -> page);
   }
 
   CompletableFuture<RewindPreview> previewRewind(PreviewRewindRequest request) {

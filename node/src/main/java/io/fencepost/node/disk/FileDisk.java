@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import io.fencepost.node.base.DurableFiles;
+import io.fencepost.node.base.PageCache;
 import io.fencepost.raft.log.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,13 +15,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /** A real folder. An interrupt closes the file that is in use, so its threads must get none. */
 public record FileDisk(Path folder) implements Disk {
   /** The JDK keeps a native buffer for each thread, as large as its largest read or write. */
   private static final int STEP_BYTES = 1 << 20;
 
-  private record Opened(FileChannel channel) implements Disk.File {
+  /** Freeing 32 MiB at once has held up all syncs for 10 ms (journal/quiet-disk.md). */
+  private static final int FREED_BYTES = 2 << 20;
+
+  private static final long FREEING_PAUSE_NANOS = 2_000_000;
+
+  private record Opened(Path path, FileChannel channel) implements Disk.File {
     @Override
     public long size() throws IOException {
       return channel.size();
@@ -45,6 +52,11 @@ public record FileDisk(Path folder) implements Disk {
     }
 
     @Override
+    public void send(long offset, int bytes) {
+      PageCache.send(path, offset, bytes);
+    }
+
+    @Override
     public void sync() throws IOException {
       channel.force(false);
     }
@@ -62,7 +74,8 @@ public record FileDisk(Path folder) implements Disk {
 
   @Override
   public Disk.File open(String name) throws IOException {
-    return new Opened(FileChannel.open(folder.resolve(name), CREATE, READ, WRITE));
+    Path path = folder.resolve(name);
+    return new Opened(path, FileChannel.open(path, CREATE, READ, WRITE));
   }
 
   @Override
@@ -73,6 +86,24 @@ public record FileDisk(Path folder) implements Disk {
   @Override
   public void delete(String name) throws IOException {
     Files.deleteIfExists(folder.resolve(name));
+  }
+
+  @Override
+  public void deleteGently(String name) throws IOException {
+    if (Files.exists(folder.resolve(name)) && !isShared(name)) {
+      try (FileChannel file = FileChannel.open(folder.resolve(name), WRITE)) {
+        for (long left = file.size() - FREED_BYTES; left > 0; left -= FREED_BYTES) {
+          file.truncate(left);
+          LockSupport.parkNanos(FREEING_PAUSE_NANOS);
+        }
+      }
+    }
+    delete(name);
+  }
+
+  @Override
+  public boolean isShared(String name) throws IOException {
+    return DurableFiles.isShared(folder.resolve(name));
   }
 
   @Override

@@ -23,6 +23,7 @@ import io.fencepost.raft.LogRecord;
 import io.fencepost.raft.Note;
 import io.fencepost.raft.log.DamagedLogException;
 import io.fencepost.raft.log.Disk;
+import io.fencepost.raft.log.EntryPlace;
 import io.fencepost.raft.log.LogSettings;
 import io.fencepost.raft.log.SegmentedLog;
 import java.io.IOException;
@@ -244,6 +245,38 @@ public final class NodeDisk implements AutoCloseable {
           }
         },
         readers);
+  }
+
+  /** As {@link SegmentedLog#placesOf}. */
+  public List<EntryPlace> placesOf(int group, long[] indexes) {
+    return log.placesOf(group, indexes);
+  }
+
+  /** As {@link SegmentedLog#carries}. */
+  public long carries() {
+    return log.carries();
+  }
+
+  /**
+   * Takes a step towards a log without its files up to that one. It moves on by two, since a file
+   * of kept updates also holds the one before the first that it points into.
+   */
+  public void turnOver(long throughSequence, boolean dropsSpares) {
+    upkeep.execute(
+        () -> {
+          try {
+            if (!hasStopped()) {
+              if (dropsSpares) {
+                log.keepSparesWithin(0);
+              }
+              log.moveOnTo(throughSequence + 2);
+              wake();
+              log.cutsToFree(throughSequence).forEach(onCutWanted);
+            }
+          } catch (IOException | RuntimeException | Error e) {
+            fail(e);
+          }
+        });
   }
 
   /** Drops what is not synced. */

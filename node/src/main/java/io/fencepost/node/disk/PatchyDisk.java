@@ -39,6 +39,16 @@ record PatchyDisk(Disk real, BooleanSupplier works) implements Disk {
   }
 
   @Override
+  public void deleteGently(String name) throws IOException {
+    real.deleteGently(name);
+  }
+
+  @Override
+  public boolean isShared(String name) throws IOException {
+    return real.isShared(name);
+  }
+
+  @Override
   public void syncFolder() throws IOException {
     real.syncFolder();
   }
@@ -99,6 +109,11 @@ record PatchyDisk(Disk real, BooleanSupplier works) implements Disk {
     @Override
     public void write(long offset, ByteBuffer from) throws IOException {
       file.write(offset, from);
+    }
+
+    @Override
+    public void send(long offset, int bytes) throws IOException {
+      file.send(offset, bytes);
     }
 
     @Override

@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * Passes a replica's snapshots and committed entries to its listener, as fast as that takes them.
  */
 final class Feed {
-  /** So that a replica which catches up leaves its loop time for the others. */
-  private static final int MOST_BYTES_A_TURN = 128 << 10;
+  /**
+   * So that a replica which catches up leaves its loop time for the others. It must be well above
+   * what a shard commits in the longest turns, or a busy loop would keep it from catching up.
+   */
+  private static final int MOST_BYTES_A_TURN = 1 << 20;
 
   private static final long PAUSE_NANOS = 10_000_000;
 
@@ -37,7 +40,7 @@ final class Feed {
 
   Feed(ReplicaHost host) {
     this.host = host;
-    catchUp = new CatchUp(host.node.health().condition().spareTime());
+    catchUp = host.newCatchUp();
     asLeader = host.duty(Stage.LEADERS_COMMITS, this::replay);
     asFollower = host.duty(Stage.FOLLOWERS_COMMITS, this::replay);
   }
@@ -152,7 +155,7 @@ final class Feed {
     int bytesBefore = bytesThisTurn;
     boolean more = host.replica.replay(1);
     if (bytesThisTurn > bytesBefore) {
-      catchUp.took(1, bytesThisTurn - bytesBefore);
+      catchUp.took(bytesThisTurn - bytesBefore);
       host.leadership.noteCatchingUp(nowNanos);
     }
     return more;

@@ -3,7 +3,9 @@ package io.fencepost.node.engine;
 import io.fencepost.protocol.Fitness;
 import io.fencepost.raft.Acknowledged;
 import io.fencepost.raft.Members;
+import io.fencepost.raft.Message;
 import io.fencepost.raft.NodeId;
+import io.fencepost.raft.Position;
 import io.fencepost.raft.ReplicaStatus;
 import io.fencepost.raft.Role;
 import java.util.Comparator;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Steers the lead of one group to the replica that should have it: the first in its {@link Lineup},
@@ -33,6 +36,9 @@ final class Leadership {
 
   /** After a start, the replica that should lead gets the first try, which saves a hand-back. */
   private boolean yields;
+
+  /** That replica, if its log is a little too short for the first election. */
+  private @Nullable NodeId heirAtStart;
 
   private boolean leaving;
 
@@ -70,6 +76,42 @@ final class Leadership {
     }
   }
 
+  /**
+   * After a power cut the logs differ, and the replica that should lead may be unable to. One with
+   * a longer log then stands at once, and passes the lead on as soon as it has sent the rest.
+   * Otherwise the node that lost its power last would lead every shard (journal/restart.md).
+   */
+  void hear(NodeId from, Message message) {
+    if (!yields || lineup.placeOf(from) > 0) {
+      return;
+    }
+    Position own = host.status().last();
+    Optional<Position> shorter = logShownBy(message).filter(it -> it.isBehind(own));
+    yields = shorter.isEmpty();
+    if (shorter.filter(it -> own.index() - it.index() <= MOST_ENTRIES_BEHIND).isPresent()) {
+      heirAtStart = from;
+    }
+  }
+
+  /** A replica whose guard knows of a longer log asks for no vote, and only answers. */
+  private static Optional<Position> logShownBy(Message message) {
+    if (message instanceof Message.Answer answer) {
+      return Optional.of(answer.last());
+    }
+    return message instanceof Message.PreVote request
+        ? Optional.of(request.last())
+        : Optional.empty();
+  }
+
+  private void passOnFirstReign() {
+    if (heirAtStart != null && host.status().leader() != null) {
+      if (lineup.placeOf(heirAtStart) == 0) {
+        host.replica.transferTo(heirAtStart);
+      }
+      heirAtStart = null;
+    }
+  }
+
   private void standAsideIfDue() {
     host.replica.standAside(yields || leaving || isSpare);
   }
@@ -78,6 +120,7 @@ final class Leadership {
   long tick(long nowNanos) {
     yields &= host.status().leader() == null;
     standAsideIfDue();
+    passOnFirstReign();
     handBack.leads(host.feed.ledTerm() != 0, nowNanos);
     if (host.replica.role() == Role.LEADER && !lineup.fitter().isEmpty()) {
       if (nowNanos - gaveWayNanos >= LOOK_NANOS) {
@@ -113,13 +156,14 @@ final class Leadership {
 
   private void askIfDue(long nowNanos) {
     LogListener listener = host.feed.listener();
+    // The listener is asked first, so that it warms up while the replica catches up.
+    boolean ready = listener != null && listener.isReadyToLead();
     if (listener == null || host.feed.isLoading() || !host.lag.isKeepingUp()) {
       handBack.interrupt();
       return;
     }
     boolean steady = handBack.keepsUp(nowNanos);
-    // The listener is asked first, since that begins its warm-up.
-    if (listener.isReadyToLead()
+    if (ready
         && steady
         && host.node.health().condition().copes()
         && host.node.transfers().hasRoomToLead(nowNanos)

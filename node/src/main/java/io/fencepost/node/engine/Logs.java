@@ -73,6 +73,12 @@ public interface Logs extends AutoCloseable {
    */
   SealResponse seal(SealRequest request);
 
+  /** It rises before old entries are copied to the newest file of the node's log. */
+  long carries();
+
+  /** Takes a step towards a log without its files up to that one, and perhaps without spares. */
+  void turnOver(long throughSequence, boolean dropsSpares);
+
   /** Before a planned stop: hands all leadership to other nodes, and waits briefly for them. */
   void handOver();
 

@@ -79,6 +79,7 @@ final class ReplicaHost implements RaftHost {
 
   private boolean listedAsHeld;
   private long cachedBytes;
+  private long loggedBytes;
   private volatile ReplicaState state;
   private volatile ReplicaStatus status;
   private volatile boolean stopped;
@@ -295,6 +296,7 @@ final class ReplicaHost implements RaftHost {
   void receive(Envelope envelope) {
     if (envelope.history() == history()) {
       lag.hear(envelope.message(), state.term());
+      leadership.hear(envelope.from(), envelope.message());
     }
     now(raft -> raft.step(envelope));
   }
@@ -353,7 +355,7 @@ final class ReplicaHost implements RaftHost {
     if (envelope.message() instanceof Message.Append append
         && append.previous().index() < append.commitIndex()) {
       long bytes = append.entries().stream().mapToLong(Entry::bytes).sum();
-      catchUpOf(envelope.to()).took(append.entries().size(), bytes);
+      catchUpOf(envelope.to()).took(bytes);
     }
     if (!isStopped()) {
       node.transport().send(group, envelope);
@@ -377,7 +379,11 @@ final class ReplicaHost implements RaftHost {
   }
 
   private CatchUp catchUpOf(NodeId peer) {
-    return catchUps.computeIfAbsent(peer, it -> new CatchUp(node.health().condition().spareTime()));
+    return catchUps.computeIfAbsent(peer, it -> newCatchUp());
+  }
+
+  CatchUp newCatchUp() {
+    return new CatchUp(node.health().condition().spareTime(), () -> loggedBytes);
   }
 
   @Override
@@ -396,6 +402,7 @@ final class ReplicaHost implements RaftHost {
       state = next;
     } else if (record instanceof Entry entry && !entry.command().isEmpty()) {
       clock.logGrew(entry.term());
+      loggedBytes += entry.bytes();
     }
     storedTicket = crew.store(this, record);
     return storedTicket;

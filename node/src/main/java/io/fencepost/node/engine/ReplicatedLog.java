@@ -12,6 +12,7 @@ import io.fencepost.protocol.ShardLeader;
 import io.fencepost.protocol.Split;
 import io.fencepost.raft.ReplicaStatus;
 import io.fencepost.raft.Snapshot;
+import io.fencepost.raft.log.EntryPlace;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -127,6 +128,16 @@ public final class ReplicatedLog {
     Snapshot replayed = host.replica.replayed();
     checkState(replayed.index() == index, "Entry %s is not the one being replayed.", index);
     return replayed.configuration().members().equals(Splits.membersOf(split));
+  }
+
+  /** Where the node's log has those entries, or none unless it has synced them all. */
+  public List<EntryPlace> placesOf(long[] indexes) {
+    return host.node.disk().placesOf(host.group, indexes);
+  }
+
+  /** How many copies of another replica's snapshot it has begun. */
+  public long fetches() {
+    return host.fetcher.fetches.get();
   }
 
   /** A later history has a higher id, and its terms begin anew. */

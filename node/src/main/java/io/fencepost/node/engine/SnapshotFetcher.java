@@ -1,7 +1,6 @@
 package io.fencepost.node.engine;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Comparators;
 import io.fencepost.node.transport.CopyException;
 import io.fencepost.raft.NodeId;
 import io.fencepost.raft.Snapshot;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,13 +27,13 @@ final class SnapshotFetcher {
   /** Long enough for a lender's process to start again. */
   private static final Duration WAIT_FOR_LENDER = Duration.ofSeconds(10);
 
-  /** A lender that is gone is awaited only for as long as it would take to copy as much again. */
-  private static final long RECOPIED_BYTES_PER_MILLI = 100 << 10;
-
   /** The leader's snapshot may shrink, and a replica that stands aside would not hear of it. */
   private static final Duration REFUSAL_LASTS = Duration.ofMinutes(1);
 
   private record Source(NodeId lender, Snapshot snapshot) {}
+
+  /** How many copies it has begun. */
+  final AtomicLong fetches = new AtomicLong();
 
   private final ReplicaHost host;
 
@@ -76,6 +76,7 @@ final class SnapshotFetcher {
   }
 
   void fetch(NodeId from, Snapshot snapshot) {
+    fetches.incrementAndGet();
     fetching = true;
     Path kept = draft;
     Source next = sourceFor(new Source(from, snapshot));
@@ -117,14 +118,9 @@ final class SnapshotFetcher {
             && draft != null
             && !begun.lender.equals(offered.lender)
             && copiedBytes > HARMLESS_BYTES
-            && System.nanoTime() - progressNanos < waitFor(begun.lender).toNanos()
+            && System.nanoTime() - progressNanos < WAIT_FOR_LENDER.toNanos()
         ? begun
         : offered;
-  }
-
-  private Duration waitFor(NodeId lender) {
-    Duration anew = Duration.ofMillis(copiedBytes / RECOPIED_BYTES_PER_MILLI);
-    return host.isHeard(lender) ? WAIT_FOR_LENDER : Comparators.min(anew, WAIT_FOR_LENDER);
   }
 
   private boolean fits(long bytes) {

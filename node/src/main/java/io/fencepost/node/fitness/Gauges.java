@@ -38,6 +38,7 @@ public final class Gauges {
   private double links;
   private double behind;
   private double starved;
+  private double turn;
 
   public Gauges(List<? extends Worker> loops, WriteTimes writes, Duration beat) {
     this.loops = loops;
@@ -54,7 +55,7 @@ public final class Gauges {
     long pauseNanos = Math.max(0, gapNanos - beatNanos);
     long behindNanos = pauseNanos;
     long starvedNanos = pauseNanos;
-    longestTurnNanos = Math.max(longestTurnNanos, pauseNanos);
+    long turnNanos = pauseNanos;
     for (int index = 0; index < usedNanos.length; index++) {
       Worker loop = loops.get(index);
       long nanos = loop.behindNanos();
@@ -64,8 +65,10 @@ public final class Gauges {
         starvedNanos = Math.max(starvedNanos, nanos);
       }
       usedNanos[index] = used;
-      longestTurnNanos = Math.max(longestTurnNanos, loop.lateNanos());
+      turnNanos = Math.max(turnNanos, loop.lateNanos());
     }
+    longestTurnNanos = Math.max(longestTurnNanos, turnNanos);
+    turn += (double) gapNanos * turnNanos;
     disk += (double) gapNanos * writes.nanos(nowNanos);
     links += (double) gapNanos * linksNanos;
     behind += (double) gapNanos * behindNanos;
@@ -86,11 +89,13 @@ public final class Gauges {
             .setLinksMicros(meanMicros(links))
             .setBehindMicros(meanMicros(behind))
             .setStarvedMicros(meanMicros(starved))
+            .setMeanTurnMicros(meanMicros(turn))
             .setLongestTurnMicros(Ints.saturatedCast(longestTurnNanos / 1_000));
     disk = 0;
     links = 0;
     behind = 0;
     starved = 0;
+    turn = 0;
     spanNanos = 0;
     pausedNanos = 0;
     longestTurnNanos = 0;

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node that leads its peers' shards too may look slow for that very reason. So the slow never
  * become a majority. The one that would make them so <em>pleads</em> instead, which ends the
- * others' probation (journal/no-room-to-move.md).
+ * others' probation. And no node begins to leave its shards to peers that are full
+ * (journal/no-room-to-move.md).
  */
 final class Judge {
   /** Between two looks. */
@@ -70,7 +71,9 @@ final class Judge {
    * @param peers the latest figures of those that were heard lately
    */
   Finding look(Figures own, Tempo tempo, List<Figures> peers, long nowNanos) {
-    Finding slow = peers.size() < LEAST_PEERS ? Finding.NONE : slowness.of(own, peers);
+    boolean isConvicted = finding.fitness() == Fitness.SLOW;
+    boolean mayHandOver = peers.size() >= LEAST_PEERS && (isConvicted || !Slowness.areFull(peers));
+    Finding slow = mayHandOver ? slowness.of(own, peers) : Finding.NONE;
     Finding doubt = slowness.halved().of(own, peers);
     boolean lacksProcessor = Slowness.peersHaveMoreProcessor(own, peers);
     slowLooks = remember(slowLooks, !slow.equals(Finding.NONE));
@@ -82,7 +85,6 @@ final class Judge {
         !slow.equals(Finding.NONE)
             && Integer.bitCount(slowLooks) >= SLOW_LOOKS
             && (slow.handicap() != Handicap.PROCESSOR || lacksProcessor);
-    boolean isConvicted = finding.fitness() == Fitness.SLOW;
     pleads = isSlow && !isConvicted && isMajorityWith(peers, it -> !it.getSlowness().isEmpty());
     if (pleads) {
       pleadedNanos = nowNanos;

@@ -17,6 +17,7 @@ record Slowness(long leastMicros, int timesWorse) {
 
   private static final double FULL_SHARE = 0.9;
   private static final long HARMLESS_MICROS = 5_000;
+  private static final long STARVED_MICROS = 20_000;
 
   /**
    * Whether the peers' machines would give a busy loop much more time. On equally crowded ones,
@@ -32,10 +33,21 @@ record Slowness(long leastMicros, int timesWorse) {
 
   /**
    * One that does not, as while its code is being compiled, is not unfit. It only takes no more.
+   * Where all are starved, a hand-over stalls callers for long, and is worth that only if the peers
+   * are much further behind.
    */
   static boolean copes(Figures own, List<Figures> peers) {
     long usualMicros = Tempo.median(peers, Figures::getBehindMicros);
-    return own.getBehindMicros() <= HARMLESS_MICROS + usualMicros;
+    return own.getStarvedMicros() < STARVED_MICROS
+        ? own.getBehindMicros() <= HARMLESS_MICROS + usualMicros
+        : 2L * own.getBehindMicros() <= usualMicros;
+  }
+
+  /** Whether most of them have had work left over for a whole look, and so could take no more. */
+  static boolean areFull(List<Figures> peers) {
+    long fullMicros = Judge.SPAN.toMillis() * 1_000;
+    return peers.stream().filter(it -> it.getBehindMicros() >= fullMicros).count()
+        > peers.size() / 2;
   }
 
   Slowness halved() {
@@ -44,26 +56,30 @@ record Slowness(long leastMicros, int timesWorse) {
 
   /**
    * A loop that is behind with a processor to itself is only busy, or not compiled yet. Its load
-   * would do the same to the next node. Its pauses are not held against its disk or links.
+   * would do the same to the next node. Its disk or links are not blamed if its pauses explain half
+   * of their delay.
    */
   Finding of(Figures own, List<Figures> peers) {
     long usual = Tempo.median(peers, delayWith(Slowness::pauseMicros));
     long usualLoaded = Tempo.median(peers, delayWith(Figures::getBehindMicros));
-    long pauseMicros = pauseMicros(own);
+    long explainedMicros = 2 * pauseMicros(own);
     if (exceeds(own.getStarvedMicros(), usualLoaded)) {
       return finding(
           Handicap.PROCESSOR, "its processor keeps work waiting", own.getStarvedMicros());
-    } else if (exceeds(own.getDiskMicros() - pauseMicros, usual)) {
+    } else if (own.getDiskMicros() > explainedMicros && exceeds(own.getDiskMicros(), usual)) {
       return finding(Handicap.DISK, "its disk syncs in", own.getDiskMicros());
-    } else if (exceeds(own.getLinksMicros() - pauseMicros, usual)) {
+    } else if (own.getLinksMicros() > explainedMicros && exceeds(own.getLinksMicros(), usual)) {
       return finding(Handicap.LINKS, "its links lose packets or take", own.getLinksMicros());
     }
     return Finding.NONE;
   }
 
-  /** The most that turns and pauses can have added to a mean. */
-  static long pauseMicros(Figures figures) {
-    return figures.getLongestTurnMicros() / 2;
+  /** What turns and pauses can have added to a mean. One long turn among short ones adds little. */
+  private static long pauseMicros(Figures figures) {
+    long mostMicros = figures.getLongestTurnMicros() / 2;
+    return figures.hasMeanTurnMicros()
+        ? Math.min(mostMicros, figures.getMeanTurnMicros())
+        : mostMicros;
   }
 
   private boolean exceeds(long micros, long usualMicros) {

@@ -31,21 +31,27 @@ public final class SpareTime {
   private static final long HARMLESS_MICROS = 1_000;
   private static final long BURST_NANOS = 50_000_000;
 
+  /** Longer than the pause between two shards of a backup. */
+  static final long REST_NANOS = 5_000_000_000L;
+
   private final LongSupplier nanoClock;
   private final Queue<Long> busyRoundsMicros = EvictingQueue.create(USUAL_LOOKS);
   private volatile long bytesPerSecond = MOST_BYTES_PER_SECOND;
   private volatile long spentUntilNanos;
+  private boolean isAnyBusy;
+  private long copiedNanos;
 
   public SpareTime(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     spentUntilNanos = nanoClock.getAsLong();
+    copiedNanos = spentUntilNanos - REST_NANOS;
   }
 
   /** For one stream of copied bytes. It is given each part's size, and waits until that is due. */
   public IntConsumer newPace() {
     RateLimiter limiter = RateLimiter.create(MOST_BYTES_PER_SECOND);
     return bytes -> {
-      limiter.setRate((double) copiedBytesPerSecond());
+      limiter.setRate((double) nextCopyRate());
       limiter.acquire(Math.max(1, bytes));
     };
   }
@@ -61,6 +67,19 @@ public final class SpareTime {
     spentUntilNanos = nowNanos + aheadNanos + bytes * 1_000_000_000 / bytesPerSecond;
   }
 
+  /**
+   * The rate has risen unopposed while nothing was copied, and so says nothing of what the disk
+   * carries. Beside callers, copying therefore begins slowly after each rest.
+   */
+  synchronized long nextCopyRate() {
+    long nowNanos = nanoClock.getAsLong();
+    if (isAnyBusy && nowNanos - copiedNanos >= REST_NANOS) {
+      bytesPerSecond = Math.min(bytesPerSecond, LEAST_COPIED_BYTES_PER_SECOND);
+    }
+    copiedNanos = nowNanos;
+    return copiedBytesPerSecond();
+  }
+
   long copiedBytesPerSecond() {
     return Math.max(LEAST_COPIED_BYTES_PER_SECOND, bytesPerSecond);
   }
@@ -70,15 +89,16 @@ public final class SpareTime {
    *
    * @param own says whether the node is busy
    */
-  Figures look(Figures own, List<Figures> peers) {
+  synchronized Figures look(Figures own, List<Figures> peers) {
     boolean strained =
         own.getBusy() && isUnusual((long) own.getDiskMicros() + own.getLinksMicros());
     long busyPeers = peers.stream().filter(Figures::getBusy).count();
     long strainedPeers = peers.stream().filter(Figures::getStrained).count();
+    isAnyBusy = own.getBusy() || busyPeers > 0;
     long rate = bytesPerSecond;
     if (strained || (strainedPeers > 0 && 2 * strainedPeers >= busyPeers)) {
       bytesPerSecond = Math.max(LEAST_BYTES_PER_SECOND, rate / 2);
-    } else if (own.getBusy() || busyPeers > 0) {
+    } else if (isAnyBusy) {
       bytesPerSecond = Math.min(MOST_BYTES_PER_SECOND, rate + STEP_BYTES_PER_SECOND);
     } else {
       bytesPerSecond = MOST_BYTES_PER_SECOND;

@@ -35,7 +35,11 @@ final class Tempo {
 
   /** Those figures with its usual times, so that one hiccup there hides no slowness elsewhere. */
   Figures smoothed(Figures latest) {
-    return latest.toBuilder()
+    Figures.Builder usual = latest.toBuilder();
+    if (latest.hasMeanTurnMicros()) {
+      usual.setMeanTurnMicros((int) median(last, Figures::getMeanTurnMicros));
+    }
+    return usual
         .setDiskMicros((int) median(last, Figures::getDiskMicros))
         .setLinksMicros((int) median(last, Figures::getLinksMicros))
         .setLongestTurnMicros((int) median(last, Figures::getLongestTurnMicros))

@@ -13,6 +13,7 @@ import io.fencepost.protocol.Event;
 import io.fencepost.protocol.JsonParsers;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Part;
+import io.fencepost.protocol.PartNames;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -21,18 +22,22 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A request's body, read strictly: whole numbers, a flag, databases to wait for, parts and events.
- * A value is never turned into a tree, so its numbers and strings keep the very bytes that the
- * client sent.
+ * A request's body, read strictly: whole numbers, a flag, databases' names, parts and events. A
+ * value is never turned into a tree, so its numbers and strings keep the very bytes that the client
+ * sent.
  */
 final class Body {
   // Off by default. Request.allow_unknown_parts in api.proto says what it gains, why it is off and
   // when to turn it on. See journal/unknown-parts.md.
   static final String ALLOW_UNKNOWN_PARTS = "allow_unknown_parts";
+
+  static final String ONLY = "only";
 
   private static final int MAX_PARTS = 1024;
   private static final int MAX_QUOTED_NAME = 64;
@@ -55,6 +60,7 @@ final class Body {
   private final List<Event> events = new ArrayList<>();
   private final Set<String> waitedFor = new LinkedHashSet<>();
   private boolean allowsUnknownParts;
+  private @Nullable PartNames only;
 
   private Body() {}
 
@@ -108,6 +114,10 @@ final class Body {
     return waitedFor;
   }
 
+  Optional<PartNames> only() {
+    return Optional.ofNullable(only);
+  }
+
   List<Event> events() {
     return events;
   }
@@ -132,7 +142,12 @@ final class Body {
       if (field.equals("parts")) {
         readParts(parser, bytes);
       } else if (field.equals("wait_for")) {
-        readWaitedFor(parser);
+        waitedFor.addAll(readNames(parser, field, /* least= */ 1));
+      } else if (field.equals(ONLY)) {
+        only =
+            PartNames.newBuilder()
+                .addAllDatabases(readNames(parser, field, /* least= */ 0))
+                .build();
       } else if (field.equals("events")) {
         readEvents(parser, bytes);
       } else if (field.equals(ALLOW_UNKNOWN_PARTS)) {
@@ -179,18 +194,21 @@ final class Body {
     }
   }
 
-  private void readWaitedFor(JsonParser parser) throws IOException {
+  private static Set<String> readNames(JsonParser parser, String field, int least)
+      throws IOException {
+    Set<String> names = new LinkedHashSet<>();
     boolean isArray = parser.currentToken() == JsonToken.START_ARRAY;
     while (isArray
         && parser.nextToken() == JsonToken.VALUE_STRING
-        && waitedFor.size() < Limits.MAX_WAITED_FOR) {
-      waitedFor.add(parser.getText());
+        && names.size() < Limits.MAX_WAITED_FOR) {
+      names.add(parser.getText());
     }
-    if (parser.currentToken() != JsonToken.END_ARRAY || waitedFor.isEmpty()) {
+    if (parser.currentToken() != JsonToken.END_ARRAY || names.size() < least) {
       throw Problem.invalid(
-          "\"wait_for\" must be an array of 1 to %d databases' names."
-              .formatted(Limits.MAX_WAITED_FOR));
+          "\"%s\" must be an array of %d to %d databases' names."
+              .formatted(field, least, Limits.MAX_WAITED_FOR));
     }
+    return names;
   }
 
   private void readEvents(JsonParser parser, byte[] bytes) throws IOException {

@@ -1,10 +1,10 @@
 package io.fencepost.node.http;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import com.google.common.collect.ObjectArrays;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
-import com.linecorp.armeria.common.QueryParams;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.fencepost.node.routing.MadeUpKeys;
 import io.fencepost.protocol.Await;
@@ -18,6 +18,7 @@ import io.fencepost.protocol.Renew;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Update;
 import io.netty.util.AsciiString;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +31,10 @@ public final class EntityRequests {
   /** A proxy that compresses an answer marks its tag as weak, but the version is as exact. */
   private static final Pattern ENTITY_TAG = Pattern.compile("(?:W/(?=\"))?(\"?)(\\d{1,16})\\1");
 
+  /** One of the preferences of RFC 7240, which come with commas between them. */
+  private static final Pattern MINIMAL =
+      Pattern.compile("(?i)(^|,)\\s*+return\\s*+=\\s*+(minimal|\"minimal\")\\s*+($|[,;])");
+
   private static final Set<String> ACTIONS = Set.of("lock", "commit", "renew", "release", "await");
 
   private EntityRequests() {}
@@ -39,15 +44,26 @@ public final class EntityRequests {
     EntityPath path = EntityPath.parse(rawPath);
     Request.Builder request = Request.newBuilder().setId(1).setEntity(path.key());
     refuseOtherConditions(headers);
-    request.setAllowUnknownParts(allowsUnknownParts(rawPath));
+    header(headers, "Fencepost-Actor").map(EntityRequests::asText).ifPresent(request::setActor);
+    Query query = Query.parse(rawPath);
+    request.setAllowUnknownParts(query.allowsUnknownParts());
+    boolean isRead = headers.method() == HttpMethod.GET || headers.method() == HttpMethod.HEAD;
+    if (query.only().isPresent() && !isRead) {
+      throw Problem.invalid("A lock or a patch has \"only\" in its body, and not in its query.");
+    }
     if (path.action().isEmpty()) {
       return switch (headers.method()) {
-        case GET, HEAD -> EntityCall.of(request.setRead(Read.getDefaultInstance()));
+        case GET, HEAD -> {
+          Read.Builder read = Read.newBuilder();
+          query.only().ifPresent(read::setOnly);
+          yield EntityCall.of(request.setRead(read));
+        }
         case PATCH -> {
-          Body patch = withFlag(request, body, "parts", "events", "wait_for", "wait_ms");
+          Body patch = withFlag(request, body, "parts", "events", "wait_for", "wait_ms", Body.ONLY);
           yield write(request.setPatch(patch(headers, patch)), patch);
         }
-        default -> throw Problem.wrongMethod("GET, HEAD, PATCH");
+        case DELETE -> deletion(request, headers, body);
+        default -> throw Problem.wrongMethod("GET, HEAD, PATCH, DELETE");
       };
     }
     if (headers.method() != HttpMethod.POST && ACTIONS.contains(path.action().get())) {
@@ -55,7 +71,8 @@ public final class EntityRequests {
     }
     switch (path.action().get()) {
       case "lock" ->
-          request.setLock(lock(withFlag(request, body, "lease_ms", "wait_ms", "wait_for")));
+          request.setLock(
+              lock(withFlag(request, body, "lease_ms", "wait_ms", "wait_for", Body.ONLY)));
       case "commit" -> {
         Body commit = Body.parse(body, "token", "parts", "events", "wait_for", "wait_ms");
         return write(request.setCommit(commit(commit)), commit);
@@ -70,6 +87,17 @@ public final class EntityRequests {
     return EntityCall.of(request);
   }
 
+  private static EntityCall deletion(Request.Builder request, RequestHeaders headers, byte[] body) {
+    if (body.length > 0 || header(headers, "Idempotency-Key").isPresent()) {
+      throw Problem.invalid(
+          "A DELETE has no body and no Idempotency-Key. With If-Match, a repeat deletes nothing newer.");
+    }
+    Request lock = request.setLock(Lock.getDefaultInstance()).build();
+    Deletion deletion =
+        new Deletion(lock, header(headers, "If-Match").map(EntityRequests::version));
+    return new EntityCall(lock, Optional.empty(), Optional.of(deletion));
+  }
+
   private static EntityCall write(Request.Builder request, Body body) {
     Await wait = waitIn(body).build();
     if (wait.getWaitForCount() == 0 && wait.hasWaitMs()) {
@@ -78,7 +106,8 @@ public final class EntityRequests {
     }
     return new EntityCall(
         request.addAllThenWaitsFor(wait.getWaitForList()).build(),
-        Optional.of(wait).filter(it -> it.getWaitForCount() > 0));
+        Optional.of(wait).filter(it -> it.getWaitForCount() > 0),
+        Optional.empty());
   }
 
   private static Await.Builder await(Body body) {
@@ -102,7 +131,7 @@ public final class EntityRequests {
   private static void refuseOtherConditions(RequestHeaders headers) {
     Set<String> known =
         switch (headers.method()) {
-          case PATCH -> Set.of("if-match");
+          case PATCH, DELETE -> Set.of("if-match");
           // These only allow a shorter answer, and caches send them unasked.
           case GET, HEAD -> Set.of("if-none-match", "if-modified-since");
           default -> Set.of();
@@ -110,27 +139,9 @@ public final class EntityRequests {
     for (AsciiString name : headers.names()) {
       if (name.startsWith("if-") && !known.contains(name.toString())) {
         throw Problem.invalid(
-            "The only condition is If-Match, on a PATCH, where \"0\" demands a new entity. A commit's condition is its token.");
+            "The only condition is If-Match, on a PATCH or DELETE, where \"0\" demands a new entity. A commit's condition is its token.");
       }
     }
-  }
-
-  private static boolean allowsUnknownParts(String rawPath) {
-    int query = rawPath.indexOf('?');
-    if (query < 0 || query == rawPath.length() - 1) {
-      return false;
-    }
-    QueryParams parameters = QueryParams.fromQueryString(rawPath.substring(query + 1));
-    String value = parameters.get(Body.ALLOW_UNKNOWN_PARTS);
-    if (value == null || parameters.size() > 1) {
-      throw Problem.invalid(
-          "A query takes only %s, once. Write a ? in a key as %%3F."
-              .formatted(Body.ALLOW_UNKNOWN_PARTS));
-    }
-    if (!value.equals("true") && !value.equals("false")) {
-      throw Problem.invalid("%s must be true or false.".formatted(Body.ALLOW_UNKNOWN_PARTS));
-    }
-    return value.equals("true");
   }
 
   /** Reads a body that may allow unknown parts, as the query may. */
@@ -148,6 +159,7 @@ public final class EntityRequests {
         .ifPresent(millis -> lock.setLeaseMs((int) millis));
     body.number("wait_ms", 0, Limits.MAX_WAIT_MILLIS)
         .ifPresent(millis -> lock.setWaitMs((int) millis));
+    body.only().ifPresent(lock::setOnly);
     return lock.build();
   }
 
@@ -172,12 +184,17 @@ public final class EntityRequests {
         Patch.newBuilder()
             .addAllParts(body.parts())
             .addAllEvents(body.events())
-            .setReturnParts(true);
+            .setReturnParts(!prefersNoParts(headers));
+    body.only().filter(it -> patch.getReturnParts()).ifPresent(patch::setOnly);
     header(headers, "Idempotency-Key")
         .map(EntityRequests::checkedKey)
         .ifPresent(key -> MadeUpKeys.identify(patch, key));
     header(headers, "If-Match").map(EntityRequests::version).ifPresent(patch::setIfVersion);
     return patch.build();
+  }
+
+  private static boolean prefersNoParts(RequestHeaders headers) {
+    return headers.getAll(HttpHeaderNames.PREFER).stream().anyMatch(MINIMAL.asPredicate());
   }
 
   private static Optional<String> header(RequestHeaders headers, String name) {
@@ -186,6 +203,12 @@ public final class EntityRequests {
       throw Problem.invalid("Send the header %s only once.".formatted(name));
     }
     return values.stream().findFirst();
+  }
+
+  /** A header arrives with a character for each byte. Clients send UTF-8, or else Latin-1. */
+  private static String asText(String header) {
+    byte[] bytes = header.getBytes(StandardCharsets.ISO_8859_1);
+    return Utf8.isWellFormed(bytes) ? new String(bytes, StandardCharsets.UTF_8) : header;
   }
 
   private static String checkedKey(String key) {

@@ -18,11 +18,13 @@ import io.fencepost.node.routing.MadeUpKeys;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.DatabaseDelivery;
 import io.fencepost.protocol.DeliveryReport;
+import io.fencepost.protocol.EntityRecord;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
+import io.fencepost.protocol.wire.Records;
 import java.util.List;
 import java.util.Map;
 
@@ -47,50 +49,58 @@ public final class EntityResponses {
               : Problem.of(failure);
       return problem.toResponse(time);
     }
-    List<String> unknownParts = unknownPartsOf(response);
-    if (response.hasRecord() && response.getRecord().getVersion() == 0 && unknownParts.isEmpty()) {
+    EntityRecord record = recordIn(response);
+    boolean lacksARow = record.getUnknownPartsCount() > record.getHiddenPartsCount();
+    if (response.hasRecord() && response.getRecord().getVersion() == 0 && !lacksARow) {
       return new Problem(HttpStatus.NOT_FOUND, "NOT_FOUND", "The entity was never written.")
           .toResponse();
     }
-    ObjectNode body = bodyOf(request, response).setAll(time);
+    ObjectNode body = bodyOf(request, response, record).setAll(time);
     if (deliveries.getDatabasesCount() > 0) {
       putDeliveries(body, deliveries.getDatabasesList());
     }
     ResponseHeadersBuilder headers =
         ResponseHeaders.builder(HttpStatus.OK).contentType(MediaType.JSON);
-    if (!unknownParts.isEmpty()) {
-      // No ETag: the whole record may turn out to have the same version.
-      unknownParts.forEach(body.putArray("unknown_parts")::add);
-    } else if (body.has("version")) {
+    if (request.hasPatch() && !request.getPatch().getReturnParts()) {
+      headers.add("preference-applied", "return=minimal");
+    }
+    putNames(body, "unknown_parts", record.getUnknownPartsList());
+    putNames(body, "hidden_parts", record.getHiddenPartsList());
+    // Once its row is imported, the whole record may turn out to have the same version.
+    if (!lacksARow && body.has("version")) {
       headers.add(HttpHeaderNames.ETAG, "\"" + body.get("version").asLong() + "\"");
     }
     return AggregatedHttpResponse.of(headers.build(), HttpData.ofUtf8(body + "\n"));
   }
 
-  private static List<String> unknownPartsOf(Response response) {
+  private static EntityRecord recordIn(Response response) {
     return switch (response.getResultCase()) {
-      case GRANTED -> response.getGranted().getRecord().getUnknownPartsList();
-      case SAVED -> response.getSaved().getUnknownPartsList();
-      default -> response.getRecord().getUnknownPartsList();
+      case GRANTED -> response.getGranted().getRecord();
+      case SAVED -> Records.in(response.getSaved());
+      default -> response.getRecord();
     };
   }
 
-  private static ObjectNode bodyOf(Request request, Response response) {
+  private static ObjectNode bodyOf(Request request, Response response, EntityRecord record) {
     ObjectNode body = JsonNodeFactory.instance.objectNode();
     if (response.hasGranted()) {
       Granted granted = response.getGranted();
       body.put("token", granted.getToken()).put("lease_ms", granted.getLeaseMs());
-      putRecord(body, granted.getRecord().getVersion(), granted.getRecord().getPartsList());
-    } else if (response.hasRecord()) {
-      putRecord(body, response.getRecord().getVersion(), response.getRecord().getPartsList());
-    } else if (request.hasPatch()) {
-      putRecord(body, response.getSaved().getVersion(), response.getSaved().getPartsList());
+      putRecord(body, record);
+    } else if (response.hasRecord() || request.getPatch().getReturnParts()) {
+      putRecord(body, record);
     } else if (response.hasSaved()) {
       body.put("version", response.getSaved().getVersion());
     } else if (response.hasRenewed()) {
       body.put("lease_ms", response.getRenewed().getLeaseMs());
     }
     return body;
+  }
+
+  private static void putNames(ObjectNode body, String field, List<String> names) {
+    if (!names.isEmpty()) {
+      names.forEach(body.putArray(field)::add);
+    }
   }
 
   private static void putDeliveries(ObjectNode body, List<DatabaseDelivery> deliveries) {
@@ -109,9 +119,12 @@ public final class EntityResponses {
     }
   }
 
-  private static void putRecord(ObjectNode body, long version, List<Part> parts) {
-    ObjectNode values = body.put("version", version).putObject("parts");
-    for (Part part : parts) {
+  private static void putRecord(ObjectNode body, EntityRecord record) {
+    ObjectNode values = body.put("version", record.getVersion()).putObject("parts");
+    if (record.hasOnly()) {
+      record.getOnly().getDatabasesList().forEach(body.putArray(Body.ONLY)::add);
+    }
+    for (Part part : record.getPartsList()) {
       String json = part.getValue().isEmpty() ? "null" : part.getValue().toStringUtf8();
       values.putRawValue(part.getDatabase(), new RawValue(json));
     }

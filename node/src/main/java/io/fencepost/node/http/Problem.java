@@ -41,6 +41,7 @@ public final class Problem extends RuntimeException {
   public static Problem of(Code code, String detail) {
     return switch (code) {
       case INVALID, UNKNOWN_DATABASE -> new Problem(HttpStatus.BAD_REQUEST, code.name(), detail);
+      case FORBIDDEN -> new Problem(HttpStatus.FORBIDDEN, code.name(), detail);
       case TOO_LARGE -> new Problem(HttpStatus.REQUEST_ENTITY_TOO_LARGE, code.name(), detail);
       case FENCED, LOCK_TIMEOUT, UNKNOWN_PART ->
           new Problem(HttpStatus.CONFLICT, code.name(), detail);

@@ -4,22 +4,36 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.protocol.BlockCopy;
 import io.fencepost.protocol.KeptBlock;
-import io.fencepost.protocol.KeptEntries;
+import io.fencepost.protocol.StoredBlock;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How blocks lie in a file: the length and the checksum of a {@code KeptBlock}, that block, and its
- * {@code KeptEntries}. The checksum also covers the database and the file's number, so nothing that
- * a reused file held before passes for a block.
+ * How blocks lie in a file.
+ *
+ * <pre>
+ * head     checksum of the rest of it 4 | the file's first segment 8 | length of the content 4 |
+ *          checksum of the content 4 | length of the next 1 | a KeptBlock
+ * content  a StoredBlock
+ * </pre>
+ *
+ * <p>The head's checksum also covers the database and the file's number, so nothing that a reused
+ * file held before passes for a block.
  */
 final class Blocks {
-  private static final int FRAME_BYTES = 1 + Integer.BYTES;
+  private static final int FRAME_BYTES = 21;
   private static final int MOST_HEAD_BYTES = FRAME_BYTES + Byte.MAX_VALUE;
+
+  private record Head(
+      KeptBlock block, int bytes, long firstSegment, int contentBytes, int contentChecksum) {}
 
   private byte[] bytes = {};
   private int length;
@@ -38,61 +52,107 @@ final class Blocks {
     length = 0;
   }
 
-  void add(KeptBlock block, KeptEntries entries, long file) throws IOException {
-    int size = entries.getSerializedSize();
-    if (length + MOST_HEAD_BYTES + size > bytes.length) {
-      bytes = Arrays.copyOf(bytes, (length + MOST_HEAD_BYTES + size) * 3 / 2);
+  /**
+   * @param firstSegment of the log that any block of the file may point into
+   */
+  void add(KeptBlock block, StoredBlock content, long file, long firstSegment) throws IOException {
+    int size = content.getSerializedSize();
+    int offset = length + FRAME_BYTES + block.getSerializedSize();
+    if (offset + size > bytes.length) {
+      bytes = Arrays.copyOf(bytes, (offset + size) * 3 / 2);
     }
-    // The entries come first, since the head has their checksum. Its length does not depend on
-    // that.
-    KeptBlock.Builder head = block.toBuilder().setBytes(size).setChecksum(1);
-    int headBytes = head.build().getSerializedSize();
-    int offset = length + FRAME_BYTES + headBytes;
-    entries.writeTo(CodedOutputStream.newInstance(bytes, offset, size));
-    head.setChecksum(checksumOf(bytes, offset, size))
-        .build()
-        .writeTo(CodedOutputStream.newInstance(bytes, length + FRAME_BYTES, headBytes));
-    ByteBuffer.wrap(bytes, length, FRAME_BYTES)
-        .put((byte) headBytes)
-        .putInt(checksumOfHead(bytes, length + FRAME_BYTES, headBytes, block.getDatabase(), file));
+    content.writeTo(CodedOutputStream.newInstance(bytes, offset, size));
+    ByteBuffer.wrap(bytes)
+        .position(length + Integer.BYTES)
+        .putLong(firstSegment)
+        .putInt(size)
+        .putInt(checksumOf(bytes, offset, size))
+        .put((byte) block.getSerializedSize())
+        .put(block.toByteArray())
+        .putInt(length, checksumOfHead(bytes, length, offset - length, block.getDatabase(), file));
     length = offset + size;
   }
 
   /** Up to the first that is torn, or whose head is damaged. */
   static List<BlockCopy> in(byte[] content, int database, long file) {
     List<BlockCopy> copies = new ArrayList<>();
-    for (long at = 0; at + FRAME_BYTES < content.length; ) {
-      int head = (int) at + FRAME_BYTES;
-      int headBytes = content[(int) at];
-      if (headBytes <= 0
-          || head + headBytes > content.length
-          || ByteBuffer.wrap(content).getInt(head - Integer.BYTES)
-              != checksumOfHead(content, head, headBytes, database, file)) {
+    Head head;
+    for (int at = 0; (head = headAt(content, at, database, file)) != null; ) {
+      if (head.contentBytes > content.length - at - head.bytes) {
         break;
       }
-      try {
-        KeptBlock block = KeptBlock.parser().parseFrom(content, head, headBytes);
-        at = (long) head + headBytes + block.getBytes();
-        if (at <= content.length) {
-          BlockCopy.Builder copy = BlockCopy.newBuilder().setBlock(block).setFile(file);
-          copies.add(copy.setOffset((long) head + headBytes).build());
-        }
-      } catch (InvalidProtocolBufferException damaged) {
-        break;
-      }
+      copies.add(BlockCopy.newBuilder().setBlock(head.block).setFile(file).setOffset(at).build());
+      at += head.bytes + head.contentBytes;
     }
     return copies;
   }
 
-  /** Never 0, which a message would leave out. */
-  static int checksumOf(byte[] content, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content, offset, length);
-    return checksum.getValue() == 0 ? 1 : (int) checksum.getValue();
+  /** Empty if the file has no block. */
+  static Optional<Long> firstSegmentOf(Path path, int database, long number) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      return Optional.ofNullable(readHead(file, 0, database, number)).map(Head::firstSegment);
+    }
   }
 
-  private static int checksumOfHead(
-      byte[] content, int offset, int length, int database, long file) {
-    return checksumOf(content, offset, length) ^ Long.hashCode(31 * file + database);
+  /**
+   * @throws IOException also if that block is not there, or is damaged
+   */
+  static StoredBlock read(Path path, BlockCopy copy) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      Head head = readHead(file, copy.getOffset(), copy.getBlock().getDatabase(), copy.getFile());
+      if (head != null && head.block.equals(copy.getBlock())) {
+        byte[] content = new byte[head.contentBytes];
+        file.seek(copy.getOffset() + head.bytes);
+        file.readFully(content);
+        if (checksumOf(content, 0, content.length) == head.contentChecksum) {
+          return StoredBlock.parseFrom(content);
+        }
+      }
+      throw new IOException(path + " is damaged at byte " + copy.getOffset());
+    }
+  }
+
+  private static @Nullable Head readHead(
+      RandomAccessFile file, long offset, int database, long number) throws IOException {
+    file.seek(offset);
+    byte[] head = new byte[(int) Math.max(0, Math.min(MOST_HEAD_BYTES, file.length() - offset))];
+    file.readFully(head);
+    return headAt(head, 0, database, number);
+  }
+
+  private static @Nullable Head headAt(byte[] content, int at, int database, long file) {
+    if (content.length - at <= FRAME_BYTES) {
+      return null;
+    }
+    ByteBuffer frame = ByteBuffer.wrap(content).position(at);
+    int checksum = frame.getInt();
+    long firstSegment = frame.getLong();
+    int contentBytes = frame.getInt();
+    int contentChecksum = frame.getInt();
+    int blockBytes = frame.get();
+    int headBytes = FRAME_BYTES + blockBytes;
+    if (blockBytes <= 0
+        || contentBytes < 0
+        || blockBytes > frame.remaining()
+        || checksum != checksumOfHead(content, at, headBytes, database, file)) {
+      return null;
+    }
+    try {
+      KeptBlock block = KeptBlock.parser().parseFrom(content, frame.position(), blockBytes);
+      return new Head(block, headBytes, firstSegment, contentBytes, contentChecksum);
+    } catch (InvalidProtocolBufferException damaged) {
+      return null;
+    }
+  }
+
+  private static int checksumOf(byte[] content, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  private static int checksumOfHead(byte[] content, int at, int length, int database, long file) {
+    return checksumOf(content, at + Integer.BYTES, length - Integer.BYTES)
+        ^ Long.hashCode(31 * file + database);
   }
 }

@@ -4,8 +4,9 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import io.fencepost.node.base.DurableFiles;
 import io.fencepost.protocol.KeptBlock;
-import io.fencepost.protocol.KeptEntries;
 import io.fencepost.protocol.KeptReport;
+import io.fencepost.protocol.StoredBlock;
+import io.fencepost.targets.rocks.DurableFolders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +29,17 @@ final class DatabaseFiles {
   static final String SUFFIX = ".kept";
   private static final int FULL_FILE_BYTES = 8 << 20;
 
+  /** One file points into so many segments of the log at most, which all stay until it goes. */
+  private static final int SEGMENTS = 5;
+
+  private static final long NO_SEGMENTS = -SEGMENTS;
+
   /**
    * @param endedMillis by the wall clock
    * @param endedAtAge what {@link #ageMillis} was then
    */
-  private record Closed(long number, long bytes, long endedMillis, long endedAtAge) {}
+  private record Closed(
+      long number, long bytes, long endedMillis, long endedAtAge, long firstSegment) {}
 
   private final int database;
   private final Path folder;
@@ -50,8 +59,10 @@ final class DatabaseFiles {
   private long number;
   private boolean isOpen;
   private boolean lacksRoom;
+  private boolean hasDurableFolder;
   private @Nullable FileChannel file;
   private long writtenBytes;
+  private long firstSegment = NO_SEGMENTS;
   private long begunAtAge;
   private long unwrittenSinceMillis;
 
@@ -92,6 +103,7 @@ final class DatabaseFiles {
       Path path = pathOf(folder, found);
       number = found;
       wholeSinceMillis = Math.min(wholeSinceMillis, found);
+      firstSegment = Blocks.firstSegmentOf(path, database, found).orElse(NO_SEGMENTS);
       noteClosed(Files.size(path), Files.getLastModifiedTime(path).toMillis());
     }
   }
@@ -113,7 +125,41 @@ final class DatabaseFiles {
     return closed.isEmpty() ? -1 : ageMillis - closed.getFirst().endedAtAge();
   }
 
-  void add(KeptBlock block, KeptEntries entries, long nowMillis, long wallMillis)
+  /** Whether the oldest file may point into that segment. */
+  boolean oldestNeeds(long segment) {
+    return closed.isEmpty()
+        ? isOpen && spans(firstSegment, segment)
+        : spans(closed.getFirst().firstSegment(), segment);
+  }
+
+  /** Adds the segments that its files may point into. */
+  void addNeeded(Set<Long> segments) {
+    LongStream.concat(
+            closed.stream().mapToLong(Closed::firstSegment),
+            LongStream.of(isOpen ? firstSegment : NO_SEGMENTS))
+        .forEach(first -> LongStream.range(first, first + SEGMENTS).forEach(segments::add));
+  }
+
+  /**
+   * Whether the next block may point into those segments. It ends the open file if that helps. A
+   * replica that is far behind the others must write its updates out.
+   */
+  boolean allows(long lowest, long highest, long wallMillis) throws IOException {
+    if (highest >= firstSegment + SEGMENTS) {
+      end(wallMillis);
+    }
+    if (!isOpen) {
+      // Other shards' blocks may begin a little earlier.
+      firstSegment = lowest - 1;
+    }
+    return spans(firstSegment, lowest) && spans(firstSegment, highest);
+  }
+
+  private static boolean spans(long first, long segment) {
+    return first <= segment && segment < first + SEGMENTS;
+  }
+
+  void add(KeptBlock block, StoredBlock content, long nowMillis, long wallMillis)
       throws IOException {
     long shard = block.getRange().getFrom();
     Long expected = nextNumbers.put(shard, block.getFirst() + block.getCount());
@@ -122,13 +168,14 @@ final class DatabaseFiles {
     }
     if (!isOpen) {
       isOpen = true;
+      firstSegment = content.hasPlaces() ? firstSegment : NO_SEGMENTS;
       number = Math.max(number + 1, wallMillis);
       begunAtAge = ageMillis;
     }
     if (unwritten.length() == 0) {
       unwrittenSinceMillis = nowMillis;
     }
-    unwritten.add(block, entries, number);
+    unwritten.add(block, content, number, firstSegment);
   }
 
   /** Makes all that was added durable. */
@@ -137,7 +184,10 @@ final class DatabaseFiles {
       return;
     }
     if (file == null) {
-      Files.createDirectories(folder);
+      if (!hasDurableFolder || !Files.isDirectory(folder)) {
+        DurableFolders.create(folder);
+        hasDurableFolder = true;
+      }
       file = spares.open(pathOf(folder, number));
       DurableFiles.sync(folder);
     }
@@ -199,11 +249,14 @@ final class DatabaseFiles {
     }
   }
 
-  KeptReport report(long wallMillis) {
+  /**
+   * @param logBytes its share of the log's files
+   */
+  KeptReport report(long logBytes, long wallMillis) {
     KeptReport.Builder report =
         KeptReport.newBuilder()
             .setDatabase(database)
-            .setBytes(bytes())
+            .setBytes(bytes() + logBytes)
             .setLacksRoom(lacksRoom)
             .setWindowMs(Math.max(0, wallMillis - wholeSinceMillis));
     gapsMillis.forEach((shard, at) -> report.putShorterMs(shard, Math.max(0, wallMillis - at)));
@@ -218,7 +271,7 @@ final class DatabaseFiles {
   }
 
   private void noteClosed(long bytes, long endedMillis) {
-    closed.add(new Closed(number, bytes, endedMillis, ageMillis));
+    closed.add(new Closed(number, bytes, endedMillis, ageMillis, firstSegment));
     closedBytes += bytes;
   }
 }

@@ -4,16 +4,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.base.Settings;
+import io.fencepost.core.port.KeptUpdates.Trimmed;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.health.Room;
 import io.fencepost.protocol.BlockContents;
 import io.fencepost.protocol.BlockPage;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.KeptBlock;
-import io.fencepost.protocol.KeptEntries;
 import io.fencepost.protocol.KeptReport;
 import io.fencepost.protocol.ListBlocksRequest;
 import io.fencepost.protocol.ReadBlocksRequest;
+import io.fencepost.raft.log.EntryPlace;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -48,7 +50,8 @@ public final class KeptFiles implements AutoCloseable {
   private static final long MOST_WAITING_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-  private record Waiting(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {}
+  private record Waiting(
+      KeptBlock block, Trimmed trimmed, Function<long[], List<EntryPlace>> log) {}
 
   private record Awaited(long millis, CompletableFuture<Void> written) {}
 
@@ -67,12 +70,13 @@ public final class KeptFiles implements AutoCloseable {
   private volatile List<Integer> listed = List.of();
   private volatile List<KeptReport> reports = List.of();
 
-  public KeptFiles(Path root, Settings settings, Supplier<Room> room) {
+  public KeptFiles(Path root, Path log, Settings settings, Supplier<Room> room) {
     this.settings = settings;
     this.room = room;
     budget = new KeptBudget(settings.retainBudgetBytes());
     writer =
-        new KeptWriter(root, settings.retainMillis(), KeptFiles::now, System::currentTimeMillis);
+        new KeptWriter(
+            root, log, settings.retainMillis(), KeptFiles::now, System::currentTimeMillis);
     reader = new KeptReader(root);
     thread =
         new ScheduledThreadPoolExecutor(
@@ -88,10 +92,14 @@ public final class KeptFiles implements AutoCloseable {
     return settings.retainMillis() > 0 && waitingBytes.get() < MOST_WAITING_BYTES;
   }
 
-  /** As in {@link io.fencepost.core.port.KeptUpdates}. */
-  public void keep(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {
-    waitingBytes.addAndGet(bytes);
-    waiting.add(new Waiting(block, bytes, entries));
+  /**
+   * As in {@link io.fencepost.core.port.KeptUpdates}.
+   *
+   * @param log says where the shard's entries lie
+   */
+  void keep(KeptBlock block, Trimmed trimmed, Function<long[], List<EntryPlace>> log) {
+    waitingBytes.addAndGet(block.getBytes());
+    waiting.add(new Waiting(block, trimmed, log));
     wake();
   }
 
@@ -100,6 +108,11 @@ public final class KeptFiles implements AutoCloseable {
    * handed over before is durable, or has taken too long.
    */
   public CompletableFuture<Void> whenWritten() {
+    return whenSurelyWritten().completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS);
+  }
+
+  /** The same, however long it takes. */
+  public CompletableFuture<Void> whenSurelyWritten() {
     CompletableFuture<Void> written = new CompletableFuture<>();
     run(
         () -> {
@@ -108,7 +121,7 @@ public final class KeptFiles implements AutoCloseable {
           write();
         },
         0);
-    return written.completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS);
+    return written;
   }
 
   /** It has all that was handed over before. */
@@ -189,9 +202,9 @@ public final class KeptFiles implements AutoCloseable {
   private void takeWaiting() {
     Waiting next;
     for (long left = waitingBytes.get(); left > 0 && (next = waiting.poll()) != null; ) {
-      writer.add(next.block(), next.entries().get());
-      waitingBytes.addAndGet(-next.bytes());
-      left -= next.bytes();
+      writer.add(next.block(), next.trimmed(), next.log().apply(next.trimmed().logIndexes()));
+      waitingBytes.addAndGet(-next.block().getBytes());
+      left -= next.block().getBytes();
     }
   }
 

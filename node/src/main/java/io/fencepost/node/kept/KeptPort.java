@@ -4,22 +4,34 @@ import io.fencepost.core.port.KeptUpdates;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptEntries;
+import io.fencepost.raft.log.EntryPlace;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Gives one shard this node's files to write to, and all the nodes' to read from. */
-public record KeptPort(KeptFiles files, Executor shardThread) implements KeptUpdates {
+public record KeptPort(
+    KeptFiles files,
+    LongSupplier index,
+    Function<long[], List<EntryPlace>> log,
+    Executor shardThread)
+    implements KeptUpdates {
+  @Override
+  public long replayingIndex() {
+    return index.getAsLong();
+  }
+
   @Override
   public boolean hasRoom() {
     return files.hasRoom();
   }
 
   @Override
-  public void keep(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {
-    files.keep(block, bytes, entries);
+  public void keep(KeptBlock block, long bytes, Trimmed trimmed) {
+    files.keep(block.toBuilder().setBytes(Math.toIntExact(bytes)).build(), trimmed, log);
   }
 
   @Override

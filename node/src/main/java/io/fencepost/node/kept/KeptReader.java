@@ -4,7 +4,6 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.fencepost.protocol.BlockContents;
 import io.fencepost.protocol.BlockCopy;
 import io.fencepost.protocol.BlockPage;
@@ -12,8 +11,8 @@ import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.ListBlocksRequest;
 import io.fencepost.protocol.ReadBlocksRequest;
+import io.fencepost.protocol.StoredBlock;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,24 +122,23 @@ final class KeptReader {
     BlockContents.Builder contents = BlockContents.newBuilder();
     long room = Limits.MAX_MESSAGE_BYTES;
     for (BlockCopy copy : request.getCopiesList()) {
-      room -= Integer.toUnsignedLong(copy.getBlock().getBytes());
-      contents.addContents(room < 0 ? ByteString.EMPTY : contentOf(copy));
+      ByteString content = room < 0 ? ByteString.EMPTY : contentOf(copy);
+      room -= content.size();
+      contents.addContents(room < 0 ? ByteString.EMPTY : content);
     }
     return contents.build();
   }
 
   private ByteString contentOf(BlockCopy copy) {
-    Path folder = KeptWriter.folderOf(root, copy.getBlock().getDatabase());
-    byte[] content = new byte[copy.getBlock().getBytes()];
-    try (RandomAccessFile file =
-        new RandomAccessFile(DatabaseFiles.pathOf(folder, copy.getFile()).toFile(), "r")) {
-      file.seek(copy.getOffset());
-      file.readFully(content);
+    int database = copy.getBlock().getDatabase();
+    Path file = DatabaseFiles.pathOf(KeptWriter.folderOf(root, database), copy.getFile());
+    try {
+      StoredBlock stored = Blocks.read(file, copy);
+      return stored.hasEntries()
+          ? stored.getEntries().toByteString()
+          : Pointers.follow(stored, database, LogFiles.folderIn(root)).toByteString();
     } catch (IOException goneOrUnreadable) {
       return ByteString.EMPTY;
     }
-    return Blocks.checksumOf(content, 0, content.length) == copy.getBlock().getChecksum()
-        ? UnsafeByteOperations.unsafeWrap(content)
-        : ByteString.EMPTY;
   }
 }

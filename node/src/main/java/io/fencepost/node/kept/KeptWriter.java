@@ -4,16 +4,22 @@ import static java.util.Comparator.comparingLong;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
+import io.fencepost.core.port.KeptUpdates.Trimmed;
 import io.fencepost.protocol.KeptBlock;
-import io.fencepost.protocol.KeptEntries;
 import io.fencepost.protocol.KeptReport;
+import io.fencepost.protocol.LogPlaces;
+import io.fencepost.protocol.StoredBlock;
+import io.fencepost.raft.log.EntryPlace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -28,7 +34,7 @@ final class KeptWriter {
   private static final Logger LOG = LoggerFactory.getLogger(KeptWriter.class);
 
   /** Each step is synced, so that a sync of the intent log never finds much ahead of it. */
-  private static final int STEP_BYTES = 1 << 20;
+  private static final int STEP_BYTES = 256 << 10;
 
   /** A file spans at most this share of the time for which it is kept. */
   private static final int FILES_IN_WINDOW = 10;
@@ -41,6 +47,7 @@ final class KeptWriter {
   }
 
   private final Path root;
+  private final LogFiles logFiles;
   private final long retainMillis;
   private final LongSupplier clockMillis;
   private final LongSupplier wallClock;
@@ -51,10 +58,13 @@ final class KeptWriter {
   private boolean hasWarned;
 
   /**
+   * @param log the folder of the node's log
    * @param clockMillis monotonic
    */
-  KeptWriter(Path root, long retainMillis, LongSupplier clockMillis, LongSupplier wallClock) {
+  KeptWriter(
+      Path root, Path log, long retainMillis, LongSupplier clockMillis, LongSupplier wallClock) {
     this.root = root;
+    logFiles = new LogFiles(root, log);
     this.retainMillis = retainMillis;
     this.clockMillis = clockMillis;
     this.wallClock = wallClock;
@@ -68,6 +78,7 @@ final class KeptWriter {
 
   /** Takes over what an earlier process has left. */
   void load() {
+    orWarn(logFiles::load);
     orWarn(
         () -> {
           for (Path folder : Files.exists(root) ? MoreFiles.listFiles(root) : List.<Path>of()) {
@@ -79,12 +90,32 @@ final class KeptWriter {
         });
   }
 
-  void add(KeptBlock block, KeptEntries entries) {
+  /**
+   * @param places of its updates in the log, or none
+   */
+  void add(KeptBlock block, Trimmed trimmed, List<EntryPlace> places) {
     DatabaseFiles files = of(block.getDatabase());
-    if (entries.getEntriesCount() == block.getCount()) {
-      orLeaveGap(
-          files, () -> files.add(block, entries, clockMillis.getAsLong(), wallClock.getAsLong()));
-    }
+    orLeaveGap(
+        files,
+        () -> {
+          LogPlaces pointers = Pointers.to(places);
+          StoredBlock.Builder content = StoredBlock.newBuilder();
+          if (mayPointInto(pointers.getFilesList(), files)) {
+            content.setOutline(trimmed.outline()).setPlaces(pointers);
+          } else if (content.setEntries(trimmed.entries()).getEntries().getEntriesCount()
+              != block.getCount()) {
+            return;
+          }
+          files.add(block, content.build(), clockMillis.getAsLong(), wallClock.getAsLong());
+        });
+  }
+
+  private boolean mayPointInto(List<String> names, DatabaseFiles files) throws IOException {
+    LongSummaryStatistics segments =
+        names.stream().mapToLong(EntryPlace::sequenceOf).summaryStatistics();
+    return !names.isEmpty()
+        && files.allows(segments.getMin(), segments.getMax(), wallClock.getAsLong())
+        && names.stream().allMatch(logFiles::hold);
   }
 
   /** Writes what fills a step, and what has waited that long. */
@@ -118,6 +149,10 @@ final class KeptWriter {
   }
 
   long bytes() {
+    return ownBytes() + logFiles.bytes();
+  }
+
+  private long ownBytes() {
     return databases.values().stream().mapToLong(DatabaseFiles::bytes).sum();
   }
 
@@ -140,20 +175,26 @@ final class KeptWriter {
             orWarn(() -> files.dropOldest(nowMillis, /* lacksRoom= */ false));
           }
         });
-    while (bytes() > budgetBytes) {
+    releaseLogFiles();
+    orWarn(logFiles::measure);
+    while (bytes() > budgetBytes && ownBytes() > 0) {
       DatabaseFiles files = mostSparable();
       if (files.oldestAgeMillis() < 0) {
         orLeaveGap(files, () -> files.end(wallClock.getAsLong()));
       } else {
         orWarn(() -> files.dropOldest(nowMillis, /* lacksRoom= */ true));
       }
+      releaseLogFiles();
     }
   }
 
   List<KeptReport> report(List<Integer> listed) {
     listed.forEach(this::of);
     List<KeptReport> reports = new ArrayList<>();
-    databases.values().forEach(files -> reports.add(files.report(wallClock.getAsLong())));
+    double logShare = (double) logFiles.bytes() / Math.max(1, ownBytes());
+    for (DatabaseFiles files : databases.values()) {
+      reports.add(files.report((long) (files.bytes() * logShare), wallClock.getAsLong()));
+    }
     return reports;
   }
 
@@ -162,12 +203,21 @@ final class KeptWriter {
     orWarn(spares::deleteAll);
   }
 
+  private void releaseLogFiles() {
+    Set<Long> needed = new HashSet<>();
+    databases.values().forEach(files -> files.addNeeded(needed));
+    orWarn(() -> logFiles.releaseAllBut(needed::contains));
+  }
+
+  /** A file of the log holds all databases' updates, so for its sake even a small one gives way. */
   private DatabaseFiles mostSparable() {
-    DatabaseFiles oldest =
-        Collections.max(databases.values(), comparingLong(DatabaseFiles::oldestAgeMillis));
-    return oldest.oldestAgeMillis() >= SPARABLE_AGE_MILLIS
-        ? oldest
-        : Collections.max(databases.values(), comparingLong(DatabaseFiles::bytes));
+    return databases.values().stream()
+        .filter(
+            it ->
+                it.oldestAgeMillis() >= SPARABLE_AGE_MILLIS
+                    || logFiles.bytesOf(it::oldestNeeds) > 0)
+        .max(comparingLong(DatabaseFiles::oldestAgeMillis))
+        .orElseGet(() -> Collections.max(databases.values(), comparingLong(DatabaseFiles::bytes)));
   }
 
   private DatabaseFiles of(int database) {

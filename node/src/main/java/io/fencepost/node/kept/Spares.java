@@ -3,6 +3,7 @@ package io.fencepost.node.kept;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fencepost.node.base.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -29,7 +30,12 @@ final class Spares {
         : FileChannel.open(Files.move(spare.file(), file), WRITE);
   }
 
+  /** One with another name is being erased. */
   void add(Path file, long bytes, long nowMillis) throws IOException {
+    if (DurableFiles.isShared(file)) {
+      Files.delete(file);
+      return;
+    }
     Path renamed = Files.move(file, file.resolveSibling(file.getFileName() + SUFFIX));
     spares.add(new Spare(renamed, bytes, nowMillis));
   }

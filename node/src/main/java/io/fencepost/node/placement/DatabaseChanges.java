@@ -4,6 +4,7 @@ import io.fencepost.core.state.Restored;
 import io.fencepost.node.charter.Charters;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HistoryEvents;
 import io.fencepost.protocol.PlacementChange;
 import io.fencepost.targets.DatabaseSpec;
 import java.util.List;
@@ -87,6 +88,10 @@ public final class DatabaseChanges {
       return charter;
     } else if (!listed.getName().equals(wish.getName())) {
       throw new Refusal("A database keeps its name, since applications go by it.");
+    } else if (HistoryEvents.goTo(listed) && listed.getClosed() && !wish.getClosed()) {
+      throw new Refusal(
+          "%s lacks every update since its removal began, so it cannot go on as the history. Finish `fencepost database remove %s`, and add it anew.",
+          listed.getName(), listed.getName());
     }
     checkUnchanged(listed, wish);
     Charter.Builder next = nextList(charter);

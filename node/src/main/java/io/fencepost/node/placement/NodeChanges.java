@@ -64,6 +64,7 @@ final class NodeChanges {
       case SPLIT -> split(charter, change.getSplit());
       case ADD_DATABASE, REPLACE_DATABASE, REMOVE_DATABASE ->
           DatabaseChanges.grant(charter, change);
+      case ACCESS -> AccessChanges.grant(charter, change.getAccess());
       case WISH_NOT_SET ->
           throw new Refusal("This node does not know that wish. Upgrade all the nodes first.");
     };

@@ -3,6 +3,7 @@ package io.fencepost.node.routing;
 import com.linecorp.armeria.client.UnprocessedRequestException;
 import io.fencepost.core.request.Caller;
 import io.fencepost.core.state.Formats;
+import io.fencepost.node.audit.AccessLog;
 import io.fencepost.node.shard.Shards;
 import io.fencepost.node.traffic.Sampler;
 import io.fencepost.protocol.AdminGrpc;
@@ -44,6 +45,7 @@ public final class Router implements AutoCloseable {
   private final Sampler sampler;
   private final PassedOnLocks passedOnLocks;
   private volatile Shards shards;
+  private volatile AccessLog accessLog = AccessLog.NONE;
 
   private Router(Charter charter, Member self, Shards shards, Peers peers, Sampler sampler) {
     this.self = self;
@@ -126,6 +128,11 @@ public final class Router implements AutoCloseable {
         .setFoundingId(charter.getFoundingId())
         .setLateFoundingId(charter.getLateFoundingId())
         .setCharterVersion(charter.getVersion());
+  }
+
+  /** Call it before any caller can reach this. */
+  public void logTo(AccessLog log) {
+    accessLog = log;
   }
 
   public Shards shards() {
@@ -247,7 +254,8 @@ public final class Router implements AutoCloseable {
 
   /** Hands the request to this node's own shards. */
   public void submit(Request request, Caller caller) {
-    shards.submit(request, new Hinted(caller, request.getEntity(), directory));
+    shards.submit(
+        request, new Hinted(accessLog.around(request, caller), request.getEntity(), directory));
   }
 
   /** Hands the request to this node's own shards. Cancelling the future drops a waiting request. */

@@ -31,7 +31,7 @@ final class Housekeeping {
   private final ScheduledFuture<?> scrubs;
   private final Reclaimer reclaimer;
   private final AtomicBoolean isReclaiming = new AtomicBoolean();
-  private long bytesSinceSnapshot;
+  private final SnapshotBeat beat;
   private volatile long backlogBytes;
   private CompletableFuture<Void> childrenFounded = CompletableFuture.completedFuture(null);
   private volatile CompletableFuture<Void> unbegun = new CompletableFuture<>();
@@ -46,6 +46,7 @@ final class Housekeeping {
     this.log = log;
     this.crash = crash;
     reclaimer = new Reclaimer(store);
+    beat = new SnapshotBeat(node.settings.snapshotBytes());
     scrubs =
         node.scrubber.scheduleWithFixedDelay(
             this::scrub, SCRUB_EVERY_HOURS, SCRUB_EVERY_HOURS, TimeUnit.HOURS);
@@ -57,10 +58,9 @@ final class Housekeeping {
   }
 
   void snapshotIfDueAfter(int replayedBytes) {
-    bytesSinceSnapshot += replayedBytes;
-    boolean isDue = bytesSinceSnapshot >= node.settings.snapshotBytes();
+    boolean isDue = beat.isDueAfter(replayedBytes, System.nanoTime());
     if ((isDue || store.wantsSnapshot()) && log.isDone()) {
-      bytesSinceSnapshot = 0;
+      beat.taken();
       log.join().snapshot();
     }
   }
@@ -84,7 +84,7 @@ final class Housekeeping {
 
   private void saveSnapshot(
       Supplier<ShardImage> image, Path folder, CompletableFuture<Void> saved) {
-    bytesSinceSnapshot = 0;
+    beat.taken();
     Runnable rest = store.beginSnapshot(image, folder);
     CompletableFuture<Void> founded =
         CompletableFuture.allOf(childrenFounded, node.kept.whenWritten());

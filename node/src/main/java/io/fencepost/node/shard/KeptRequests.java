@@ -88,6 +88,7 @@ public final class KeptRequests {
             + request.getPatch().getEventsCount()
             + request.getRowWaitsCount()
             + request.getThenWaitsForCount()
+            + RequestForms.namedByOnly(request).size()
             + RequestForms.waitedForBy(request).size();
     for (Update update : request.getCommit().getUpdatesList()) {
       parts += 1 + update.getPartsCount() + update.getEventsCount();

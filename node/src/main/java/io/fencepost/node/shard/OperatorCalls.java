@@ -5,6 +5,7 @@ import io.fencepost.node.compare.Leader;
 import io.fencepost.node.loop.Lane;
 import io.fencepost.protocol.AdoptRequest;
 import io.fencepost.protocol.AdoptResponse;
+import io.fencepost.protocol.Blanking;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.ListParkedRequest;
 import io.fencepost.protocol.MergeCall;
@@ -15,6 +16,7 @@ import io.fencepost.protocol.Split;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Passes what operators, placement and other shards ask of a replica to its thread. Any thread may
@@ -51,6 +53,14 @@ final class OperatorCalls {
     CompletableFuture<MergeReply> reply = new CompletableFuture<>();
     lane.execute(() -> shard.merge(call, reply::complete));
     return reply;
+  }
+
+  <T> CompletableFuture<T> onThread(Function<Shard, T> question) {
+    return CompletableFuture.supplyAsync(() -> question.apply(shard), lane);
+  }
+
+  void blank(Blanking blanking) {
+    lane.execute(() -> shard.blank(blanking));
   }
 
   Leader asLeader() {

@@ -1,5 +1,6 @@
 package io.fencepost.node.shard;
 
+import com.google.common.primitives.Doubles;
 import io.fencepost.core.port.Storage.Table;
 import io.fencepost.core.state.Backlog;
 import io.fencepost.node.health.Room;
@@ -26,8 +27,18 @@ final class Reclaimer {
   private static final double MOST_FILE_BYTES_PER_BYTE = 3;
 
   /** A backlog's files just after a compaction, when all that they held was needed. */
-  private record Compacted(long fileBytes, double fileBytesPerByte) {
-    static final Compacted NEVER = new Compacted(0, 1);
+  private record Compacted(long fileBytes, long queuedBytes) {
+    static final Compacted NEVER = new Compacted(0, 0);
+
+    double fileBytesPerByte() {
+      double perByte = queuedBytes == 0 ? 1 : (double) fileBytes / queuedBytes;
+      return Doubles.constrainToRange(perByte, 1, MOST_FILE_BYTES_PER_BYTE);
+    }
+
+    /** A deletion shows in the files only once it is flushed, which nothing else may cause. */
+    boolean stillHolds(long fileBytesNow, long queuedBytesNow) {
+      return fileBytesNow == fileBytes && queuedBytesNow >= queuedBytes;
+    }
   }
 
   private final StateStore store;
@@ -51,13 +62,12 @@ final class Reclaimer {
       long queued = queuedBytes.getOrDefault(database, 0L);
       Compacted last = byDatabase.getOrDefault(database, Compacted.NEVER);
       long held = store.fileBytes(Table.BACKLOG, from, until);
-      long needed = (long) (queued * last.fileBytesPerByte);
-      if (held != last.fileBytes && isDue(held - needed, needed, room)) {
+      long needed = (long) (queued * last.fileBytesPerByte());
+      if (!last.stillHolds(held, queued) && isDue(held - needed, needed, room)) {
         store.compact(Table.BACKLOG, from, until);
         store.compact(Table.BACKLOG_TIMES, from, until);
         long left = store.fileBytes(Table.BACKLOG, from, until);
-        double perByte = queued == 0 ? 1 : Math.max(1, (double) left / queued);
-        byDatabase.put(database, new Compacted(left, Math.min(MOST_FILE_BYTES_PER_BYTE, perByte)));
+        byDatabase.put(database, new Compacted(left, queued));
         return;
       }
     }

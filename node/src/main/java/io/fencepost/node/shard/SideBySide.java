@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens a starting node's shards a few at a time, since each waits for many syncs and reads. */
 final class SideBySide {
-  private static final int THREADS = 4;
+  private static final int THREADS = 8;
 
   interface Opening {
     void open(int shard) throws IOException;

@@ -7,6 +7,7 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Commons;
 import io.fencepost.core.request.PartCheck;
 import io.fencepost.node.base.Fatal;
+import io.fencepost.node.disk.NodeDisk;
 import io.fencepost.node.health.DiskRoom;
 import io.fencepost.node.health.FailureLatch;
 import io.fencepost.node.health.Health;
@@ -134,7 +135,7 @@ final class Surroundings implements AutoCloseable {
     connections = new Connections(policy, owners, errands, gathering);
     borders = new Borders(data);
     stores = new Stores(settings.storeMemoryBytes());
-    kept = new KeptFiles(data.resolve("kept"), settings, health::room);
+    kept = new KeptFiles(data.resolve("kept"), NodeDisk.logIn(data), settings, health::room);
     fetchers =
         new ThreadPoolExecutor(
             1, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("fetcher"));

@@ -28,6 +28,11 @@ final class Unreplayed {
     return room;
   }
 
+  /** Whether they take a good part of the room, or there is none. */
+  synchronized boolean isFilling() {
+    return bytes >= MOST_OF_A_REPLICA / 4 || !room.isDone();
+  }
+
   synchronized void add(int entryBytes) {
     if (!abandoned && !hasRoomAfter(entryBytes) && room.isDone()) {
       room = new CompletableFuture<>();

@@ -61,6 +61,6 @@ final class MarkAdvice {
         details.add(said);
       }
     }
-    return details.stream().findFirst().map(first -> words.formatted(shards, first));
+    return details.stream().findFirst().map(first -> words.formatted(ShardList.of(shards), first));
   }
 }

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.Restored;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HistoryEvents;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ReplicaReport;
@@ -168,7 +169,11 @@ final class StatusAdvice {
           "%1$s is importing, so whenever it is away, entities that have no part for it are served only to callers that allow unknown parts. Unless it is running now, run `fencepost import %1$s`."
               .formatted(database.getName()));
     }
-    if (database.getClosed()) {
+    if (database.getClosed() && HistoryEvents.goTo(database)) {
+      warnings.add(
+          "%1$s is being removed, so no history of new updates is kept. If that was cut short, run `fencepost database remove %1$s` again."
+              .formatted(database.getName()));
+    } else if (database.getClosed()) {
       warnings.add(
           "%1$s is being removed, so updates that name it are refused. If that was cut short, run `fencepost database remove %1$s` again, or `fencepost database set %1$s --reopen`."
               .formatted(database.getName()));
@@ -204,7 +209,7 @@ final class StatusAdvice {
     if (!leaderless.isEmpty()) {
       alarms.add(
           "No leader answered for shards %s. Without one, their entities can be neither read nor updated, so bring their nodes back. Their updates are not counted here, so the true lag may be higher."
-              .formatted(leaderless));
+              .formatted(ShardList.of(leaderless)));
     }
   }
 
@@ -265,7 +270,7 @@ final class StatusAdvice {
       }
     }
     if (!stopped.isEmpty()) {
-      alarms.add(alarm.formatted(stopped, String.join(" and ", lostDisks)));
+      alarms.add(alarm.formatted(ShardList.of(stopped), String.join(" and ", lostDisks)));
     }
   }
 

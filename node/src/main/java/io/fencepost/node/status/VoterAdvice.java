@@ -45,7 +45,8 @@ record VoterAdvice(
   private Stream<String> ofSpares() {
     List<Integer> bare =
         shards.stream().filter(this::hasUsedItsSpare).map(ClusterStatus.Shard::id).toList();
-    String which = bare.size() == shards.size() ? "The shards have" : "Shards " + bare + " have";
+    String which =
+        bare.size() == shards.size() ? "The shards have" : "Shards " + ShardList.of(bare) + " have";
     return bare.isEmpty() ? Stream.empty() : Stream.of(NONE_TO_SPARE.formatted(which));
   }
 
@@ -81,7 +82,9 @@ record VoterAdvice(
                       .filter(shard -> needs(shard, zone, zoneOf))
                       .map(ShardLayout::getId)
                       .toList();
-              return stopped.isEmpty() ? Stream.empty() : Stream.of(ZONE.formatted(zone, stopped));
+              return stopped.isEmpty()
+                  ? Stream.empty()
+                  : Stream.of(ZONE.formatted(zone, ShardList.of(stopped)));
             });
   }
 

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -46,6 +47,11 @@ final class Rocks implements AutoCloseable {
 
   private final CompactRangeOptions compacting =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
+
+  private final CompactRangeOptions rewriting =
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setBottommostLevelCompaction(BottommostLevelCompaction.kForce);
 
   private Rocks(RocksDB db, List<ColumnFamilyHandle> families, WriteBuffers buffers) {
     flushes = new Flushes(db, families, buffers);
@@ -183,6 +189,17 @@ final class Rocks implements AutoCloseable {
     }
   }
 
+  /** Writes every file anew, without the rows that were replaced or deleted. */
+  void rewrite() {
+    try {
+      for (ColumnFamilyHandle family : families) {
+        db.compactRange(family, null, null, rewriting);
+      }
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
   /** As {@link SmallTables#mergeSome}, in each family. */
   void mergeSmallTables(long mostBytes) {
     try {
@@ -197,6 +214,7 @@ final class Rocks implements AutoCloseable {
   /** For good, so that closing need not wait. */
   void callOffCompacting() {
     compacting.setCanceled(true);
+    rewriting.setCanceled(true);
   }
 
   boolean scan(Table table, byte[] from, byte[] until, Visitor visitor) {
@@ -223,6 +241,7 @@ final class Rocks implements AutoCloseable {
     unlogged.close();
     uncached.close();
     compacting.close();
+    rewriting.close();
   }
 
   private ColumnFamilyHandle family(Table table) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -122,6 +123,34 @@ public final class StateStore implements Storage, AutoCloseable {
   /** Drops the deleted rows among those keys from the files. It may take minutes, on any thread. */
   public void compact(Table table, byte[] from, byte[] until) {
     whileOpen(() -> rocks.compact(table, from, until));
+  }
+
+  /** Of RocksDB's files. It asks the disk. */
+  public long tableBytes() {
+    return SnapshotFiles.tableBytes(folder).values().stream().mapToLong(it -> it).sum();
+  }
+
+  /** Writes all of RocksDB's files anew. It may take minutes, on any thread. */
+  public void rewriteTables() {
+    whileOpen(
+        () -> {
+          rocks.rewrite();
+          return true;
+        });
+  }
+
+  /** As {@link RecordFiles#settle}. */
+  public CompletableFuture<Void> settleRecords() {
+    return records.settle();
+  }
+
+  /** As {@link RecordFiles#rewrite}, on any thread. */
+  public void rewriteRecords(Set<Path> files) {
+    whileOpen(
+        () -> {
+          records.rewrite(files);
+          return true;
+        });
   }
 
   /** Merges some of RocksDB's small files, into files of so many bytes at most. On any thread. */
@@ -289,6 +318,11 @@ public final class StateStore implements Storage, AutoCloseable {
   @Override
   public byte @Nullable [] recordIfInMemory(byte[] key) {
     return records.getIfInMemory(key);
+  }
+
+  @Override
+  public long recordVersion(byte[] key) {
+    return records.versionOf(key);
   }
 
   @Override

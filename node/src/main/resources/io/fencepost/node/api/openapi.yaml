@@ -18,11 +18,40 @@ info:
 servers:
   - url: http://127.0.0.1:7400
 paths:
+  /v1/entities:
+    get:
+      operationId: list
+      summary: List the entities that have a part which the caller may read, in no useful order.
+      description: One that has such a part all along is listed exactly once. A page may be short or empty, so go on until `next` is null.
+      parameters:
+        - { name: prefix, in: query, schema: { type: string } }
+        - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entities, next]
+                properties:
+                  entities:
+                    type: array
+                    items: { type: object, required: [key, version], properties: { key: { type: string }, version: { $ref: "#/components/schemas/Version" } } }
+                  next: { type: [string, "null"] }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/NoQuorum" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/entities/{key}:
-    parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/AllowUnknownParts"]
+    parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/AllowUnknownParts", $ref: "#/components/parameters/Actor"]
     get:
       operationId: get
       summary: Read the latest acknowledged record. It waits for no lock.
+      parameters:
+        - { name: only, in: query, explode: false, allowEmptyValue: true, schema: { $ref: "#/components/schemas/Only" } }
       responses:
         "200": { $ref: "#/components/responses/Record" }
         "400": { $ref: "#/components/responses/Invalid" }
@@ -39,13 +68,20 @@ paths:
           in: header
           description: Makes the patch take effect once. A key also keeps a 409, a 412 or `BACKLOG_FULL`, so after those use a new one. Keys that begin with `write-id:` are for libraries, as docs/http-api.md describes.
           schema: { type: string, minLength: 1, maxLength: 256, pattern: '^[\t -~]+$' }
+        - name: Prefer
+          in: header
+          description: With `return=minimal` the answer has no `parts`, and so the receipt is small.
+          schema: { type: string }
         - name: If-Match
           in: header
           description: The version that the entity must have, as its `ETag` gives it. `"0"` demands a new entity.
           schema: { type: string, pattern: '^((W/)?"\d{1,16}"|\d{1,16})$' }
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Patch" } } } }
       responses:
-        "200": { $ref: "#/components/responses/Record" }
+        "200":
+          description: The version, and the changed parts or those of `only`.
+          headers: { ETag: { $ref: "#/components/headers/ETag" } }
+          content: { application/json: { schema: { $ref: "#/components/schemas/Patched" } } }
         "400": { $ref: "#/components/responses/Invalid" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409": { $ref: "#/components/responses/Conflict" }
@@ -56,8 +92,25 @@ paths:
         "503": { $ref: "#/components/responses/NoQuorum" }
         "504": { $ref: "#/components/responses/OutcomeUnknown" }
         default: { $ref: "#/components/responses/Other" }
+    delete:
+      operationId: delete
+      summary: Delete every part, in one update. It waits for the lock and may end as a commit can. With no part left, it writes nothing. The values stay in the nodes' files until an operator runs `fencepost erase`.
+      parameters:
+        - { name: If-Match, in: header, description: The version that the entity must have., schema: { type: string } }
+      responses:
+        "200":
+          description: The version at which the entity has no part.
+          headers: { ETag: { $ref: "#/components/headers/ETag" } }
+          content: { application/json: { schema: { type: object, required: [version], properties: { version: { $ref: "#/components/schemas/Token" } } } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "412": { $ref: "#/components/responses/PreconditionFailed" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/NoQuorum" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/entities/{key}/lock:
-    parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/AllowUnknownParts"]
+    parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/AllowUnknownParts", $ref: "#/components/parameters/Actor"]
     post:
       operationId: lock
       summary: Wait for the entity's lock, first come, first served. A waiter that disconnects is dropped.
@@ -75,7 +128,7 @@ paths:
         "503": { $ref: "#/components/responses/NoQuorum" }
         default: { $ref: "#/components/responses/Other" }
   /v1/entities/{key}/commit:
-    parameters: [$ref: "#/components/parameters/Key"]
+    parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/Actor"]
     post:
       operationId: commit
       summary: Save one update under a grant, and free the lock. The same commit again gets the same answer.
@@ -231,13 +284,18 @@ components:
       description: 1 to 512 bytes of UTF-8, as one percent-encoded segment. It has no control characters, and no `..` alone or between slashes.
       schema: { type: string, minLength: 1, maxLength: 512 }
       example: patient/42
+    Actor:
+      name: Fencepost-Actor
+      in: header
+      description: For whom the caller says that it acts, in at most 256 bytes of UTF-8. A write's statements get it as `:actor`, and the access log notes it.
+      schema: { type: string, maxLength: 256 }
     AllowUnknownParts:
       name: allow_unknown_parts
       in: query
       description: Goes ahead while a database that is importing is away, and names it in `unknown_parts`. Without this the answer is `BUSY`.
       schema: { type: boolean, default: false }
   headers:
-    ETag: { description: The version. Absent if a part is unknown., schema: { type: string, pattern: '^"\d+"$' } }
+    ETag: { description: The version. Absent if an import leaves a part unknown., schema: { type: string, pattern: '^"\d+"$' } }
   requestBodies:
     OfGrant:
       required: true
@@ -254,7 +312,7 @@ components:
       description: Bad input. `TOO_OLD` is only for a `write-id:` key.
       content: { application/problem+json: { schema: { allOf: [$ref: "#/components/schemas/Problem"], properties: { code: { enum: [INVALID, UNKNOWN_DATABASE, TOO_OLD] } } } } }
     Forbidden:
-      description: A browser sent it from a page that is not this node's console, `Host` is not one of this node's names, or the node uses TLS and the role in the caller's certificate does not allow this request.
+      description: A browser sent it from a page that is not this node's console, `Host` is not one of this node's names, or the node uses TLS and the caller's certificate is denied, or lacks the role or the right that this request needs.
       content: { application/problem+json: { schema: { allOf: [$ref: "#/components/schemas/Problem"], properties: { code: { enum: [FORBIDDEN] } } } } }
     NotFound:
       description: The entity was never written.
@@ -298,13 +356,34 @@ components:
       description: There only if some part is unknown. Such a part may exist, so never take it for an absent one.
       minItems: 1
       items: { type: string }
+    HiddenParts:
+      type: array
+      description: Those of `unknown_parts` that the caller's certificate may not read, whether or not they exist.
+      minItems: 1
+      items: { type: string }
+    Only:
+      type: array
+      description: The answer has just these parts, and repeats the list. Every other part is unknown, and not absent.
+      maxItems: 128
+      items: { type: string }
     Record:
       type: object
       required: [version, parts]
       properties:
         version: { $ref: "#/components/schemas/Version" }
         parts: { $ref: "#/components/schemas/Parts" }
+        only: { $ref: "#/components/schemas/Only" }
         unknown_parts: { $ref: "#/components/schemas/UnknownParts" }
+        hidden_parts: { $ref: "#/components/schemas/HiddenParts" }
+    Patched:
+      type: object
+      required: [version]
+      properties:
+        version: { $ref: "#/components/schemas/Version" }
+        parts: { $ref: "#/components/schemas/Parts" }
+        only: { $ref: "#/components/schemas/Only" }
+        unknown_parts: { $ref: "#/components/schemas/UnknownParts" }
+        hidden_parts: { $ref: "#/components/schemas/HiddenParts" }
         delivered: { $ref: "#/components/schemas/Delivered" }
         deliveries: { $ref: "#/components/schemas/Deliveries" }
         log_time_ms: { $ref: "#/components/schemas/LogTime" }
@@ -338,6 +417,7 @@ components:
         lease_ms: { type: integer, minimum: 10, maximum: 60000, default: 2000 }
         wait_ms: { type: integer, minimum: 0, maximum: 600000, default: 30000, description: 0 takes the lock only if it is free. }
         wait_for: { $ref: "#/components/schemas/WaitFor", description: The grant comes only once these databases have applied all of the entity's updates. }
+        only: { $ref: "#/components/schemas/Only" }
         allow_unknown_parts: { type: boolean, default: false }
     Grant:
       type: object
@@ -347,7 +427,9 @@ components:
         lease_ms: { type: integer }
         version: { $ref: "#/components/schemas/Version" }
         parts: { $ref: "#/components/schemas/Parts" }
+        only: { $ref: "#/components/schemas/Only" }
         unknown_parts: { $ref: "#/components/schemas/UnknownParts" }
+        hidden_parts: { $ref: "#/components/schemas/HiddenParts" }
     Commit:
       type: object
       required: [token]
@@ -390,6 +472,7 @@ components:
         events: { $ref: "#/components/schemas/Events" }
         wait_for: { $ref: "#/components/schemas/WaitFor", description: "Once the update is saved, the answer waits for these databases to apply it." }
         wait_ms: { $ref: "#/components/schemas/WaitMs", description: How long it waits for them. }
+        only: { $ref: "#/components/schemas/Only" }
         allow_unknown_parts: { type: boolean, default: false }
     Operation:
       description: One of RFC 6902, or `increment`, which counts from 0. Paths are JSON Pointers.

@@ -99,6 +99,9 @@ function showLegend({ chart, plot, legend, when }) {
   );
 }
 
+/** An empty chart has no times, and would otherwise begin in 1970. */
+const lastOf = (from, until) => [Math.min(from ?? until, until - SHORTEST_SECONDS), until];
+
 function create(chart) {
   const view = { chart, when: el("p.aside"), legend: el("dl"), frame: el("div.plot", { role: "img" }) };
   byId("charts").append(
@@ -113,7 +116,7 @@ function create(chart) {
     cursor: { y: false, points: { show: false }, drag: { x: false }, sync: { key: "all" } },
     hooks: { setCursor: [() => view.plot && showLegend(view)] },
     scales: {
-      x: { range: (_, from, until) => [Math.min(from, until - SHORTEST_SECONDS), until] },
+      x: { range: (_, from, until) => lastOf(from, until ?? Date.now() / 1000) },
       y: { range: (_, low, high) => [0, Math.max(chart.least, (high ?? 0) * 1.1)] },
     },
     axes: [

@@ -82,15 +82,18 @@ function replica(name, role) {
 }
 
 /** A waiter counts for as much as ten updates a second, so that a queue behind a stuck holder shows. */
-export function showBusiest({ busiest, traffic, complete }) {
+export function busiestOf({ busiest, traffic }) {
   const entities = new Map(traffic.frequent.map((it) => [it.entity, it]));
   busiest.forEach((it) => entities.set(it.entity, { ...entities.get(it.entity), ...it }));
   const isStuck = (it) => !it.updates_per_second;
   const weight = (it) => (it.updates_per_second ?? 0) + 10 * (it.waiters ?? 0);
-  const shown = [...entities.values()]
+  return [...entities.values()]
     .sort((a, b) => isStuck(b) - isStuck(a) || weight(b) - weight(a))
     .slice(0, BUSIEST_SHOWN);
-  const rows = shown.map((it) =>
+}
+
+export function showBusiest(status) {
+  const rows = busiestOf(status).map((it) =>
     row(
       it.entity,
       entityButton(it.entity),
@@ -104,7 +107,7 @@ export function showBusiest({ busiest, traffic, complete }) {
     byId("busiest"),
     heading("busiest", "Busiest entities", aside("Estimated from a sample")),
     rows.length === 0
-      ? empty(complete ? "No entity stands out, and nobody waits for a lock." : "Not every shard answered.")
+      ? empty(status.complete ? "No entity stands out, and nobody waits for a lock." : "Not every shard answered.")
       : table("Busiest entities", ["Entity", "Updates/s>", "Refused/s>", "Waiting>", "Lock held by"], rows),
   );
 }

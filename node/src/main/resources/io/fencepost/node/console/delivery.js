@@ -36,7 +36,11 @@ const REASONS = {
     "conflicts with a row",
     "A unique or foreign key refuses it. It goes on by itself once the other row has changed. `fencepost database parked NAME` says what else to do.",
   ],
-  DATABASE_BEHIND: ["alarm", "database behind", "The database has lost updates. Run `fencepost database resync NAME`."],
+  DATABASE_BEHIND: [
+    "alarm",
+    "database behind",
+    "The database has lost updates. `fencepost database rewind NAME` lists those that it can get back.",
+  ],
   DATABASE_AHEAD: [
     "alarm",
     "database ahead",

@@ -1,5 +1,6 @@
 // Is all well, and if not, what to do. The alarms and warnings are the node's own, as in `fencepost status`.
 
+import { busiestOf } from "./cluster.js";
 import { byId, el, show } from "./dom.js";
 import { disagreementOf } from "./delivery.js";
 import { entityButton, state, withCommands } from "./widgets.js";
@@ -174,6 +175,7 @@ function item({ tone, text, entity }, status) {
   const [, what, rest] = text.match(/^(.*?(?:\.(?= )|kept for it(?=: )|$))(.*)$/s);
   const isDown = status.databases.some((it) => what.startsWith(`${it.name} is down`));
   const error = rest.startsWith(": ") && el("span.error", visible(rest.slice(2)));
+  const busiest = rest.includes("the busiest entities") && busiestOf(status)[0];
   return el(
     "li",
     { "data-key": what.replace(/[\d,.]+/g, "") + (entity ?? "") },
@@ -184,6 +186,7 @@ function item({ tone, text, entity }, status) {
       isDown && " Bring it back, and it catches up by itself.",
       error || withCommands(rest),
       entity !== undefined && [" Once that is mended, look again at ", entityButton(entity)],
+      busiest && [" The first of those is ", entityButton(busiest.entity)],
     ),
   );
 }

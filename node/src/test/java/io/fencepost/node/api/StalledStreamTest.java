@@ -22,7 +22,7 @@ class StalledStreamTest implements Exchange.Carrier {
   private final EmbeddedChannel clock = new EmbeddedChannel();
   private final Exchanges exchanges =
       new Exchanges(new UnfoundedNode(), new Admission(BUDGET_BYTES), BUDGET_BYTES);
-  private final Exchange exchange = new Exchange(exchanges, "reader", clock.eventLoop(), this);
+  private final Exchange exchange = new Exchange(exchanges, "reader", clock::eventLoop, this);
   private Runnable readOneAnswer = () -> {};
   private boolean aborted;
 
@@ -90,7 +90,7 @@ class StalledStreamTest implements Exchange.Carrier {
   void whoeverKeepsAStreamThatWasDroppedDoesNotKeepItsCarrier() {
     List<Exchange.Carrier> carriers = new ArrayList<>(List.of(new StalledStreamTest()));
     WeakReference<Exchange.Carrier> watched = new WeakReference<>(carriers.get(0));
-    Exchange kept = new Exchange(exchanges, "leaver", clock.eventLoop(), carriers.remove(0));
+    Exchange kept = new Exchange(exchanges, "leaver", clock::eventLoop, carriers.remove(0));
 
     kept.drop();
     clock.runPendingTasks();

@@ -49,7 +49,7 @@ class TlsGateTest {
   private static final String FOR_APPLICATIONS =
       "/fencepost.v1.Coordinator/.*|/v1/entities.*|/healthz|/readyz|/metrics|/openapi.yaml|/|/console/.*";
   private static final String FOR_NODES_ALONE =
-      "/fencepost.v1.(Admin/Share|Admin/Reshape|Admin/BeginHistory|Admin/Seal|Admin/OverrideGuard|Merge/Call|Kept/.*)";
+      "/fencepost.v1.(Admin/Share|Admin/Reshape|Admin/BeginHistory|Admin/Seal|Admin/OverrideGuard|Merge/Call|Listing/Page|Kept/.*)";
 
   private static final int HEAD_BYTES = 4096;
 

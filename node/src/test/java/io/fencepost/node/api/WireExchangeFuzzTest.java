@@ -68,7 +68,9 @@ class WireExchangeFuzzTest {
     Admission admission = new Admission(BUDGET_BYTES);
     Exchanges exchanges = new Exchanges(new UnfoundedNode(), admission, BUDGET_BYTES);
     EmbeddedChannel channel = new EmbeddedChannel();
-    channel.pipeline().addLast(new WireExchange(exchanges, "fuzzer", channel));
+    channel
+        .pipeline()
+        .addLast(new WireExchange(exchanges, "fuzzer", channel, exchanges.nextHome()));
     for (int from = 0; from < wire.length && channel.isOpen(); from += pieceBytes) {
       int length = Math.min(pieceBytes, wire.length - from);
       ByteBuf piece = Unpooled.wrappedBuffer(wire, from, length);

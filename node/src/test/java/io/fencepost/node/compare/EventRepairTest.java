@@ -307,6 +307,26 @@ class EventRepairTest {
     assertThat(losses(run)).extracting(Loss::getEntity).containsExactly("charged");
   }
 
+  @Test
+  void theEventsOfAQueuedDeletionFindThePartThatTheDatabaseHasLost() {
+    Run run = quiet(1);
+    PaperDatabase database = run.shards.database;
+    update(run, json(1), false);
+    Map<String, HeldRow> backup = Map.copyOf(database.rows);
+    update(run, json(2), false);
+    database.history.clear();
+    database.rows.putAll(backup);
+    long deletion = update(run, ByteString.EMPTY, true);
+
+    run.sweep(/* restore= */ true);
+    run.shards.retryParked();
+    run.drain();
+
+    assertThat(eventsOf(ENTITY, database.history)).containsExactly(deletion);
+    assertEachEventFoundItsOwnPart(run, backup);
+    assertThat(database.row(ENTITY).getValue()).isEmpty();
+  }
+
   private static Run quiet(int seed) {
     Run run = new Run(seed);
     run.drain();
@@ -364,13 +384,17 @@ class EventRepairTest {
     Map<String, ByteString> rows = new HashMap<>(Maps.transformValues(backup, HeldRow::getValue));
     for (Write write : run.shards.database.history) {
       String entity = write.getEntity();
-      if (write.getKind() != Write.Kind.TOKEN_ONLY) {
-        rows.put(entity, write.getValue());
-      }
+      boolean hasPart = write.getKind() != Write.Kind.TOKEN_ONLY;
+      boolean deletes = hasPart && write.getValue().isEmpty();
+      ByteString found =
+          hasPart && !deletes ? write.getValue() : rows.getOrDefault(entity, ByteString.EMPTY);
       for (long event : eventsOf(entity, List.of(write))) {
-        assertThat(rows.getOrDefault(entity, ByteString.EMPTY))
+        assertThat(found)
             .as("The row that an event found")
-            .isEqualTo(run.parts.get(entity, event));
+            .isEqualTo((deletes ? run.partsBefore : run.parts).get(entity, event));
+      }
+      if (hasPart) {
+        rows.put(entity, write.getValue());
       }
     }
   }

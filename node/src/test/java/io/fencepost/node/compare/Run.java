@@ -45,6 +45,9 @@ final class Run {
   final PaperShards shards;
   boolean busy = true;
 
+  /** The part that each of those began from. */
+  final Table<String, Long, ByteString> partsBefore = HashBasedTable.create();
+
   /** Whether most updates carry an event, whose value is their token, and some have no part. */
   boolean withEvents;
 
@@ -125,10 +128,9 @@ final class Run {
         answer -> {
           if (answer.hasGranted()) {
             long token = answer.getGranted().getToken();
-            parts.put(
-                entity,
-                token,
-                value != null ? value : partOf(answer.getGranted().getRecord().getPartsList()));
+            ByteString before = partOf(answer.getGranted().getRecord().getPartsList());
+            partsBefore.put(entity, token, before);
+            parts.put(entity, token, value != null ? value : before);
             commit(entity, token, value, hasEvent);
           }
         });

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PinningTest {
   private static final Pattern URGENT = Pattern.compile("urgent-");
+  private static final String COLLECTOR = "GC Thread#";
 
   private final CoreSet all = CoreSet.allowed();
   private final CoreSet first = all.slice(0, 1);
@@ -33,6 +37,25 @@ class PinningTest {
       assertThat(CoreSet.allowed()).isEqualTo(all);
     } finally {
       urgent.shutdown();
+    }
+  }
+
+  @Test
+  void eachReservedCoreTakesOneThreadOfTheCollector() throws Exception {
+    assumeTrue(all.size() > 1);
+    // The JVM's own collector may have no such threads.
+    ExecutorService collector = Executors.newFixedThreadPool(2, it -> new Thread(it, COLLECTOR));
+    try (Pinning pinning = new Pinning(URGENT, first, all)) {
+      collector.submit(() -> {}).get();
+      collector.submit(() -> {}).get();
+      pinning.start();
+      assertThat(ThreadSample.ofAll())
+          .filteredOn(thread -> thread.name().startsWith(COLLECTOR))
+          .map(PinningTest::coresOf)
+          .containsOnly(first, all.without(first))
+          .containsOnlyOnce(first);
+    } finally {
+      collector.shutdown();
     }
   }
 
@@ -69,5 +92,10 @@ class PinningTest {
   @ValueSource(strings = {"", "a", "3-1", "1,", "-1", "0-5000"})
   void aWrongListIsRefused(String list) {
     assertThatIllegalArgumentException().isThrownBy(() -> CoreSet.parse(list));
+  }
+
+  private static CoreSet coresOf(ThreadSample thread) throws IOException {
+    String status = Files.readString(Path.of("/proc/self/task/" + thread.id() + "/status"));
+    return CoreSet.parse(status.replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1"));
   }
 }

@@ -13,6 +13,7 @@ import io.fencepost.raft.Position;
 import io.fencepost.raft.ReplicaState;
 import io.fencepost.raft.Start;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,6 +83,21 @@ class NodeDiskTest {
                           .mapToObj(it -> entry(group, it))
                           .toList());
             });
+  }
+
+  @Test
+  void aFileThatIsDeletedInStepsStaysWholeUnderAnotherName(@TempDir Path folder)
+      throws IOException {
+    byte[] content = new byte[5 << 20];
+    Files.createLink(folder.resolve("kept"), Files.write(folder.resolve("shared"), content));
+    Files.write(folder.resolve("alone"), content);
+    FileDisk files = new FileDisk(folder);
+
+    files.deleteGently("shared");
+    files.deleteGently("alone");
+
+    assertThat(files.list()).containsExactly("kept");
+    assertThat(folder.resolve("kept")).hasSize(content.length);
   }
 
   @Test

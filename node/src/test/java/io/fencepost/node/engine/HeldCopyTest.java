@@ -98,8 +98,6 @@ class HeldCopyTest {
         nodes.followers().stream().filter(it -> !it.equals(copier)).findAny().orElseThrow();
     eventually().until(() -> nodes.on(other).replayed.contains("two"));
     nodes.snapshot(other);
-    // As if it had copied a gigabyte, which is worth the wait for a lender that starts again.
-    assertThat(nodes.hostOn(copier).fetcher.hasRoomFor(0, 1 << 30)).isTrue();
     nodes.stop(leader);
     eventually().until(() -> new NodeId(other).equals(nodes.hostOn(copier).status().leader()));
     firstCopy.cancel(false);

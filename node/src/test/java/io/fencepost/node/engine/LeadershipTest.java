@@ -9,6 +9,27 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LeadershipTest {
   @Test
+  void whenAllStartTheReplicaThatShouldLeadDoesSoThoughItsLogIsShorter(@TempDir Path root) {
+    try (LocalEngines nodes = new LocalEngines(root, "a", "b", "c")) {
+      nodes.commit("one");
+      nodes.awaitWords("a", "one");
+      nodes.stop("a");
+      eventually().until(() -> nodes.on("b").ledTerm + nodes.on("c").ledTerm > 0);
+      nodes.on("a").ledTerm = 0;
+      nodes.commit("two");
+      nodes.stop("b", "c");
+
+      // It never says that it is ready, and so does not ask for the lead.
+      Words a = nodes.start("a");
+      nodes.start("b");
+      nodes.start("c");
+
+      eventually().until(() -> a.ledTerm > 0);
+      nodes.awaitWords("a", "one", "two");
+    }
+  }
+
+  @Test
   void aNodeThatStopsHandsOverAndGetsItsShardBackOnlyOnceItIsReady(@TempDir Path root) {
     try (LocalEngines nodes = new LocalEngines(root, "a", "b", "c")) {
       nodes.on("a").readyToLead = true;

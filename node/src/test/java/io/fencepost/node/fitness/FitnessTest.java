@@ -26,6 +26,37 @@ class FitnessTest {
   }
 
   @Test
+  void aMildlySlowLinkIsFoundThoughEveryNodeHasSomeLongTurns() {
+    forEachSeed(
+        nodes -> {
+          nodes.all.forEach(node -> node.longTurnMillis = 34);
+          nodes.first.linkMillis = 53;
+          nodes.pass(5);
+          assertThat(nodes.first.handicap()).isEqualTo(LINKS);
+          nodes.pass(40);
+          assertThat(nodes.first.changes).containsExactly(LINKS);
+          assertThat(nodes.others()).allMatch(node -> node.changes.isEmpty());
+        });
+  }
+
+  @Test
+  void aNodeWhoseLinksQueueKeepsItsShardsUntilItsPeersHaveRoom() {
+    forEachSeed(
+        nodes -> {
+          nodes.all.forEach(node -> node.behindMillis = 3_000);
+          nodes.first.linkMillis = 200;
+          nodes.pass(60);
+          assertThat(nodes.all).allMatch(node -> node.changes.isEmpty());
+
+          nodes.others().forEach(node -> node.behindMillis = 0);
+          nodes.pass(4);
+          nodes.others().forEach(node -> node.behindMillis = 3_000);
+          nodes.pass(60);
+          assertThat(nodes.first.changes).containsExactly(LINKS);
+        });
+  }
+
+  @Test
   void noiseAndSinglePausesMoveNobody() {
     assertNobodyMoves(
         nodes -> {
@@ -189,6 +220,39 @@ class FitnessTest {
     nodes.first.condition.hearOfDatabasesFrom(figures -> {});
     nodes.pass(12);
     assertThat(nodes.first.handicap()).isEqualTo(NONE);
+  }
+
+  @Test
+  void onAFullNetworkNobodyBlamesTheDatabasesThatItHappensToMiss() {
+    assertNobodyMoves(
+        nodes -> {
+          for (int node = 0; node < nodes.all.size(); node++) {
+            String missed = "db-" + node;
+            nodes
+                .all
+                .get(node)
+                .condition
+                .hearOfDatabasesFrom(
+                    figures -> {
+                      nodes.all.forEach(
+                          it -> figures.putAnsweredMs("db-" + nodes.all.indexOf(it), 0));
+                      figures.putAnsweredMs(missed, 60_000).putMissedMs(missed, 50_000);
+                    });
+          }
+        });
+  }
+
+  @Test
+  void aStarvedNodeTakesShardsOnlyFromPeersThatAreMuchFurtherBehind() {
+    SimulatedNodes nodes = new SimulatedNodes(1, 3);
+    nodes.all.forEach(FitnessTest::starve);
+    nodes.first.behindMillis = 300;
+    nodes.pass(2);
+    assertThat(nodes.first.condition.copes()).isFalse();
+
+    nodes.others().forEach(node -> node.behindMillis = 2_000);
+    nodes.pass(2);
+    assertThat(nodes.first.condition.copes()).isTrue();
   }
 
   private static void starve(Node node) {

@@ -34,6 +34,9 @@ final class SimulatedNodes {
     long linkMillis = 1;
     long turnMillis = 1;
 
+    /** One turn in eight takes so long. */
+    long longTurnMillis;
+
     /** Added to the link's time only while it leads. */
     long congestionMillis;
 
@@ -59,7 +62,7 @@ final class SimulatedNodes {
 
     @Override
     public long lateNanos() {
-      return noisy(turnMillis);
+      return noisy(longTurnMillis > 0 && random.nextInt(8) == 0 ? longTurnMillis : turnMillis);
     }
 
     @Override

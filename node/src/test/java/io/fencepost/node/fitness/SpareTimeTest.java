@@ -15,7 +15,8 @@ class SpareTimeTest {
   private static final Figures IDLE = Figures.getDefaultInstance();
   private static final Figures STRAINED = busy(500).toBuilder().setStrained(true).build();
 
-  private final SpareTime spare = new SpareTime(() -> 0);
+  private long nowNanos;
+  private final SpareTime spare = new SpareTime(() -> nowNanos);
 
   @ParameterizedTest
   @ValueSource(ints = {300, 10_000})
@@ -58,6 +59,19 @@ class SpareTimeTest {
     Figures told = spare.look(busy(500).toBuilder().setLinksMicros(5_000).build(), List.of());
 
     assertThat(told.getStrained()).isTrue();
+  }
+
+  @Test
+  void besideCallersCopyingBeginsSlowlyAfterEachRest() {
+    look(20, IDLE);
+    assertThat(spare.nextCopyRate()).isEqualTo(MOST_BYTES_PER_SECOND);
+
+    nowNanos += SpareTime.REST_NANOS;
+    look(20, busy(500));
+    assertThat(spare.nextCopyRate()).isEqualTo(LEAST_COPIED_BYTES_PER_SECOND);
+
+    look(100, busy(500));
+    assertThat(spare.nextCopyRate()).isEqualTo(MOST_BYTES_PER_SECOND);
   }
 
   private void look(int times, Figures own, Figures... peers) {

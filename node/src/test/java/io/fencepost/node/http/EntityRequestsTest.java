@@ -1,5 +1,6 @@
 package io.fencepost.node.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.fencepost.protocol.Patch;
 import io.fencepost.protocol.Request;
+import java.nio.charset.Charset;
 import java.util.Random;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,41 @@ class EntityRequestsTest {
   void countsAKeysBytesRatherThanItsLetters() {
     assertThat(get("%C3%A9".repeat(256)).getEntity()).hasSize(256);
     assertProblem("INVALID", () -> get("%C3%A9".repeat(256) + "a"));
+  }
+
+  @Test
+  void takesOnlyFromAReadsQueryAndFromALocksBody() {
+    assertThat(get("a?only=lab,adt,lab").getRead().getOnly().getDatabasesList())
+        .containsExactly("lab", "adt");
+    assertThat(get("a?only=").getRead().hasOnly()).isTrue();
+    assertThat(get("a").getRead().hasOnly()).isFalse();
+    assertThat(post("lock", "{\"only\": []}").getLock().hasOnly()).isTrue();
+    assertProblem("INVALID", () -> get("a?only=lab&only=adt"));
+    assertProblem("INVALID", () -> post("lock?only=lab", "{}"));
+    assertProblem("INVALID", () -> post("lock", "{\"only\": \"lab\"}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "return=minimal|false",
+        "wait=1, Return = \"minimal\"|false",
+        "return=representation|true"
+      })
+  void aPatchMayPreferAnAnswerWithoutParts(String preference, boolean returnsParts) {
+    RequestHeaders headers = RequestHeaders.of(HttpMethod.PATCH, "/", "prefer", preference);
+    EntityCall call = EntityRequests.parse("/v1/entities/a", headers, PATCH_BODY.getBytes(UTF_8));
+    assertThat(call.request().getPatch().getReturnParts()).isEqualTo(returnsParts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "ISO-8859-1"})
+  void readsAnActorInEitherEncoding(Charset encoding) {
+    String sent = new String("Zoë".getBytes(encoding), ISO_8859_1);
+    RequestHeaders headers = RequestHeaders.of(HttpMethod.GET, "/", "fencepost-actor", sent);
+    assertThat(EntityRequests.parse("/v1/entities/a", headers, new byte[0]).request().getActor())
+        .isEqualTo("Zoë");
   }
 
   @Test

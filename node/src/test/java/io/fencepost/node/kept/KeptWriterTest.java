@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.port.KeptUpdates.Listing;
+import io.fencepost.core.port.KeptUpdates.Trimmed;
 import io.fencepost.node.health.Room;
 import io.fencepost.protocol.BlockContents;
 import io.fencepost.protocol.BlockPage;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptEntries;
+import io.fencepost.protocol.KeptOutline;
 import io.fencepost.protocol.KeptReport;
 import io.fencepost.protocol.ListBlocksRequest;
 import io.fencepost.protocol.ReadBlocksRequest;
@@ -171,7 +173,12 @@ class KeptWriterTest {
 
   private KeptWriter writerOf(String node) {
     KeptWriter started =
-        new KeptWriter(folder.resolve(node), RETAIN_MILLIS, () -> nowMillis, () -> nowMillis);
+        new KeptWriter(
+            folder.resolve(node),
+            folder.resolve("log"),
+            RETAIN_MILLIS,
+            () -> nowMillis,
+            () -> nowMillis);
     started.load();
     return started;
   }
@@ -180,7 +187,7 @@ class KeptWriterTest {
     KeptEntries.Builder entries = KeptEntries.newBuilder();
     entries.addEntriesBuilder().setToken(number).setValue(ByteString.copyFrom(new byte[bytes]));
     KeptBlock.Builder block = KeptBlock.newBuilder().setDatabase(database).setRange(KEYS);
-    writer.add(block.setFirst(number).setCount(1).build(), entries.build());
+    writer.add(block.setFirst(number).setCount(1).build(), new Whole(entries.build()), List.of());
     writer.write(/* waitedMillis= */ 0);
   }
 
@@ -210,7 +217,19 @@ class KeptWriterTest {
         .toList();
   }
 
-  private record Folders(Path root, List<String> names) implements KeptSources.Nodes {
+  private record Whole(KeptEntries entries) implements Trimmed {
+    @Override
+    public long[] logIndexes() {
+      return new long[0];
+    }
+
+    @Override
+    public KeptOutline outline() {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  record Folders(Path root, List<String> names) implements KeptSources.Nodes {
     @Override
     public CompletableFuture<BlockPage> list(String node, ListBlocksRequest request) {
       KeptReader reader = new KeptReader(root.resolve(node));

@@ -154,6 +154,28 @@ class LoopsTest {
   }
 
   @Test
+  void aFollowerThatIsBehindLeavesItsLoopAndIsStillTicked() {
+    List<Boolean> onLoop = new CopyOnWriteArrayList<>();
+    List<Integer> ranAtTicks = new CopyOnWriteArrayList<>();
+    Lane follower =
+        startLane(
+            () -> {
+              ranAtTicks.add(onLoop.size());
+              return Long.MAX_VALUE;
+            });
+    Runnable fallBehind =
+        () -> {
+          IntStream.range(0, 2_000)
+              .forEach(entry -> follower.executeSoon(() -> onLoop.add(loop.inLoop())));
+          follower.execute(() -> {});
+        };
+    CompletableFuture.runAsync(fallBehind, loop).join();
+    follower.stop();
+    assertThat(onLoop).hasSize(2_000).contains(false);
+    assertThat(ranAtTicks).filteredOn(ran -> ran > 0 && ran < 2_000).hasSizeGreaterThan(1);
+  }
+
+  @Test
   void aBusyFollowerReplaysAwayFromItsLoopAndInOrder() {
     Lane follower = startLane(IDLE);
     passTurns(2);

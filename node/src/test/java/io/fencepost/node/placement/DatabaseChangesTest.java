@@ -39,6 +39,19 @@ class DatabaseChangesTest {
   }
 
   @Test
+  void aHistoryDatabaseThatWasClosedCanOnlyGo() {
+    grantTwice(
+        wish()
+            .setAddDatabase(
+                DatabaseSpec.parse("lab=jdbc:postgresql://db/h").toBuilder()
+                    .setJdbc(DatabaseSpec.options("{receives: all}"))));
+    grantTwice(wish().setReplaceDatabase(lab().setClosed(true)));
+
+    assertRefused(wish().setReplaceDatabase(lab().setClosed(false)), "lacks every update since");
+    grantTwice(wish().setRemoveDatabase(lab()));
+  }
+
+  @Test
   void refusesWhatCouldNotWorkAndSaysWhy() {
     assertRefused(wish().setRemoveDatabase(charter.getDatabases(0)), "at least one database");
     grantTwice(add("lab=jdbc:postgresql://localhost/h"));

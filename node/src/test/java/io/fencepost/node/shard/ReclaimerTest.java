@@ -64,6 +64,20 @@ class ReclaimerTest {
   }
 
   @Test
+  void aBacklogThatWasCompactedHalfwayGivesBackTheRestThoughNothingIsFlushed() throws IOException {
+    try (StateStore store = withBacklogs()) {
+      Reclaimer reclaimer = new Reclaimer(store);
+      trim(store, 2, ROWS / 2);
+      reclaimer.compactIfDue(queued, SHORT);
+
+      trim(store, 2, 0);
+      reclaimer.compactIfDue(queued, SHORT);
+
+      assertThat(fileBytes(store, 2)).isLessThan(5 * ROW_BYTES);
+    }
+  }
+
+  @Test
   void nothingIsRewrittenThatTheDiskHasNoRoomFor() throws IOException {
     try (StateStore store = withBacklogs()) {
       trim(store, 2, ROWS / 2);

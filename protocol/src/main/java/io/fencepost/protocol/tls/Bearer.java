@@ -1,5 +1,6 @@
 package io.fencepost.protocol.tls;
 
+import io.fencepost.protocol.Sender;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -26,6 +27,10 @@ public record Bearer(String name, Role role, Instant until) {
     } catch (SSLPeerUnverifiedException | CertificateException unproved) {
       return Optional.empty();
     }
+  }
+
+  public Sender asSender() {
+    return Sender.newBuilder().setName(name).setRole(Sender.Role.valueOf(role.name())).build();
   }
 
   static Bearer of(X509Certificate certificate) throws CertificateException {

@@ -36,6 +36,9 @@ public record Frame(int kind, MessageLite body) {
   /** A member's name, before the hello. All later bytes pass to and from that member. */
   public static final int DETOUR = 0xFD;
 
+  /** A Sender, before the hello: whose connection a node carries on a detour. */
+  public static final int ON_BEHALF = 0xFC;
+
   public static Frame detour(String node) {
     return new Frame(DETOUR, StringValue.of(node));
   }

@@ -1,9 +1,11 @@
 package io.fencepost.protocol.wire;
 
+import io.fencepost.protocol.PartNames;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.RequestOrBuilder;
 import io.fencepost.protocol.Update;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node passes over the fields that it does not know, but refuses an operation that it does not
@@ -48,6 +50,22 @@ public final class RequestForms {
   /** The databases that a lock or an await waits for. */
   public static List<String> waitedForBy(RequestOrBuilder plain) {
     return plain.hasAwait() ? plain.getAwait().getWaitForList() : plain.getLock().getWaitForList();
+  }
+
+  /** The parts that a lock, patch or read has named, or null if it wants the usual ones. */
+  public static @Nullable PartNames onlyOf(RequestOrBuilder plain) {
+    return switch (plain.getOperationCase()) {
+      case LOCK -> plain.getLock().hasOnly() ? plain.getLock().getOnly() : null;
+      case PATCH -> plain.getPatch().hasOnly() ? plain.getPatch().getOnly() : null;
+      case READ -> plain.getRead().hasOnly() ? plain.getRead().getOnly() : null;
+      default -> null;
+    };
+  }
+
+  /** The same, but empty if it has named none. */
+  public static List<String> namedByOnly(RequestOrBuilder plain) {
+    PartNames only = onlyOf(plain);
+    return only == null ? List.of() : only.getDatabasesList();
   }
 
   private static boolean needsV2(RequestOrBuilder plain) {

@@ -19,6 +19,19 @@ public interface Disk {
 
   void delete(String name) throws IOException;
 
+  /**
+   * The same for a file that nobody needs any more, if it has no other name. It takes longer, and
+   * holds up others' syncs less.
+   */
+  default void deleteGently(String name) throws IOException {
+    delete(name);
+  }
+
+  /** Whether the file also has a name elsewhere. */
+  default boolean isShared(String name) throws IOException {
+    return false;
+  }
+
   /** Makes all creations, renamings and deletions so far durable. */
   void syncFolder() throws IOException;
 
@@ -31,6 +44,11 @@ public interface Disk {
 
     /** Writes all that remains in the buffer. */
     void write(long offset, ByteBuffer from) throws IOException;
+
+    /** Leaves the next sync that much less to do. It need make nothing durable. */
+    default void send(long offset, int bytes) throws IOException {
+      sync();
+    }
 
     /** Makes the file's bytes and its size durable. */
     void sync() throws IOException;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Folder {
   private static final int FORMAT = 1;
   private static final int MOST_SPARES = 2;
-  private static final int ZEROS_BYTES = 256 << 10;
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10).asReadOnlyBuffer();
   private static final String DRAFT = "draft";
   private static final String SPARE = "spare-";
   private static final Pattern RANGE = Pattern.compile("format-(\\d+)(.*)");
@@ -67,7 +67,7 @@ final class Folder {
       } else if (sequence >= 0) {
         free(name);
       } else if (name.startsWith(SPARE)) {
-        spares.add(name);
+        keepUnlessShared(name);
       } else if (name.equals(DRAFT)) {
         disk.delete(name);
       }
@@ -95,7 +95,7 @@ final class Folder {
   /** It does not count until {@link #setRange} says so. */
   Segment begin() throws IOException {
     long stamp = random.getAsLong();
-    String name = nameOf(last + 1, stamp);
+    String name = Segment.nameOf(last + 1, stamp);
     String spare = takeSpare();
     if (spare != null) {
       disk.rename(spare, name);
@@ -121,31 +121,37 @@ final class Folder {
 
   void free(Segment segment) throws IOException {
     segment.file.close();
-    free(nameOf(segment.sequence, segment.stamp));
+    free(segment.name);
   }
 
-  /** Fills a file with zeros in small synced steps, unless there is a spare one. */
+  /** Fills a file with zeros in small steps, unless there is a spare one. */
   void prepareSpare(BooleanSupplier goesOn) throws IOException {
     if (spareCount() > 0) {
       return;
     }
     try (Disk.File draft = disk.open(DRAFT)) {
-      ByteBuffer zeros = ByteBuffer.allocate(Math.min(ZEROS_BYTES, segmentBytes));
+      ByteBuffer zeros = ZEROS.slice(0, Math.min(ZEROS.capacity(), segmentBytes));
       for (long offset = 0; offset < segmentBytes; offset += zeros.capacity()) {
         if (!goesOn.getAsBoolean()) {
           return;
         }
         draft.write(offset, zeros.clear());
-        draft.sync();
+        draft.send(offset, zeros.capacity());
       }
+      draft.sync();
     }
     free(DRAFT);
   }
 
   void deleteSpares(BooleanSupplier tooMany) throws IOException {
     keepsAllSpares = true;
+    for (String name : disk.list()) {
+      if (name.startsWith(EntryPlace.RETURNED)) {
+        free(name);
+      }
+    }
     for (String spare; tooMany.getAsBoolean() && (spare = takeSpare()) != null; ) {
-      disk.delete(spare);
+      disk.deleteGently(spare);
     }
   }
 
@@ -168,6 +174,15 @@ final class Folder {
     }
     String spare = SPARE + Long.toHexString(random.getAsLong());
     disk.rename(name, spare);
+    keepUnlessShared(spare);
+  }
+
+  /** Asked only under a spare's name, by which nobody links to it. See {@link EntryPlace}. */
+  private void keepUnlessShared(String spare) throws IOException {
+    if (disk.isShared(spare)) {
+      disk.delete(spare);
+      return;
+    }
     synchronized (spares) {
       spares.add(spare);
     }
@@ -189,9 +204,5 @@ final class Folder {
     slotBytes = Integer.parseInt(bounds.group(1));
     first = Long.parseLong(bounds.group(2));
     last = Long.parseLong(bounds.group(3));
-  }
-
-  private static String nameOf(long sequence, long stamp) {
-    return sequence + "-" + Long.toHexString(stamp) + ".segment";
   }
 }

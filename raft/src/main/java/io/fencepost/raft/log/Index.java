@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What the synced batches say, of all shards. Its owner guards it. */
 final class Index {
@@ -86,8 +87,13 @@ final class Index {
     return found == null ? List.of() : found.findIn(segment, maxBytes);
   }
 
+  ShardIndex.@Nullable Place placeOf(int shard, long index) {
+    ShardIndex found = shards.get(shard);
+    return found == null ? null : found.placeOf(index);
+  }
+
   boolean holds(int shard, ShardIndex.Place place) {
-    return find(shard, place.position().index(), 0).contains(place);
+    return place.equals(placeOf(shard, place.position().index()));
   }
 
   long entryBytes() {

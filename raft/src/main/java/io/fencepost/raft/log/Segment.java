@@ -18,6 +18,7 @@ final class Segment {
   /** Random, and in the file's name. It voids all that a reused file held. */
   final long stamp;
 
+  final String name;
   final Disk.File file;
   private final int slotBytes;
   private volatile int end;
@@ -26,9 +27,14 @@ final class Segment {
   Segment(long sequence, long stamp, Disk.File file, int slotBytes) {
     this.sequence = sequence;
     this.stamp = stamp;
+    name = nameOf(sequence, stamp);
     this.file = file;
     this.slotBytes = slotBytes;
     end = firstOffset();
+  }
+
+  static String nameOf(long sequence, long stamp) {
+    return sequence + "-" + Long.toHexString(stamp) + ".segment";
   }
 
   int firstOffset() {

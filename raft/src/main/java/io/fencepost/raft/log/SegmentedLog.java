@@ -1,5 +1,6 @@
 package io.fencepost.raft.log;
 
+import com.google.common.collect.Streams;
 import io.fencepost.raft.Entry;
 import io.fencepost.raft.LogRecord;
 import io.fencepost.raft.ReplicaState;
@@ -50,6 +51,11 @@ public final class SegmentedLog implements NodeLog {
 
   /** The writer empties it. */
   private volatile List<Carried> carrying = List.of();
+
+  private final AtomicLong carries = new AtomicLong();
+
+  /** The next flush begins a new file unless the newest has at least this number. */
+  private volatile long wantedSequence;
 
   // The writer's own.
   private long syncedTicket;
@@ -127,16 +133,22 @@ public final class SegmentedLog implements NodeLog {
       ticket = queuedTicket;
     }
     List<Carried> carried = carrying;
-    if (items.isEmpty() && carried.isEmpty()) {
+    boolean movesOn = segments.getLast().sequence < wantedSequence;
+    if (items.isEmpty() && carried.isEmpty() && !movesOn) {
       return syncedTicket;
     }
     failed = true;
-    if (segments.getLast().end() >= segmentBytes) {
+    if (movesOn || segments.getLast().end() >= segmentBytes) {
       beginSegment();
+    }
+    if (!carried.isEmpty()) {
+      carries.incrementAndGet();
     }
     write(segments.getLast(), carried.isEmpty() ? items : before(items, carried), ticket);
     syncedTicket = ticket;
-    if (!carried.isEmpty() || items.stream().anyMatch(it -> it.record() instanceof ReplicaState)) {
+    if (movesOn
+        || !carried.isEmpty()
+        || items.stream().anyMatch(it -> it.record() instanceof ReplicaState)) {
       freeSegments();
     }
     if (!carried.isEmpty()) {
@@ -179,6 +191,25 @@ public final class SegmentedLog implements NodeLog {
             .mapToObj(at -> new Carried(shard, places.get(at), entries.get(at)))
             .toList();
     return !places.isEmpty();
+  }
+
+  /** It rises before entries are written that were carried forward. */
+  public long carries() {
+    return carries.get();
+  }
+
+  /** Has each flush begin a new file, until the newest has that number. Any thread may call it. */
+  public void moveOnTo(long sequence) {
+    wantedSequence = sequence;
+  }
+
+  /** Up to which entry each shard must cut its log for the files up to that one to fall free. */
+  public Map<Integer, Long> cutsToFree(long sequence) {
+    synchronized (index) {
+      return Streams.findLast(segments.stream().filter(it -> it.sequence <= sequence))
+          .map(index::lastEntriesUpTo)
+          .orElse(Map.of());
+    }
   }
 
   /** Of the entries that no snapshot has voided. */
@@ -225,6 +256,21 @@ public final class SegmentedLog implements NodeLog {
     List<Entry> entries = read(places);
     // The first may have been carried to another file, while this one was freed.
     return entries.isEmpty() && !places.isEmpty() ? read(shard, fromIndex, maxBytes) : entries;
+  }
+
+  /** Where those entries lie, or none unless it has synced them all. Any thread may ask. */
+  public List<EntryPlace> placesOf(int shard, long[] indexes) {
+    List<EntryPlace> places = new ArrayList<>(indexes.length);
+    synchronized (index) {
+      for (long each : indexes) {
+        ShardIndex.Place at = index.placeOf(shard, each);
+        if (at == null) {
+          return List.of();
+        }
+        places.add(new EntryPlace(at.segment().name, at.offset(), at.length(), at.checksum()));
+      }
+    }
+    return places;
   }
 
   private List<Entry> read(List<ShardIndex.Place> places) throws IOException {

@@ -41,7 +41,7 @@ final class ShardIndex {
   }
 
   /** With no gaps, and ending at {@link #lastIndex} unless there are none. */
-  private final List<Place> places = new ArrayList<>();
+  private final List<Place> places = new Places();
 
   /** By the sequence of each segment that has any of those. */
   private final NavigableMap<Long, Share> shares = new TreeMap<>();
@@ -80,7 +80,11 @@ final class ShardIndex {
       before.addFirst(next);
       count(next, 1);
     }
-    places.addAll(0, before);
+    if (!before.isEmpty()) {
+      before.addAll(places);
+      places.clear();
+      places.addAll(before);
+    }
     carried.clear();
   }
 
@@ -159,6 +163,11 @@ final class ShardIndex {
 
   List<Place> findIn(Segment segment, int maxBytes) {
     return takeWithin(maxBytes, Iterables.filter(places, place -> place.segment == segment));
+  }
+
+  @Nullable Place placeOf(long index) {
+    long at = places.size() - 1 - (lastIndex - index);
+    return at < 0 || at >= places.size() ? null : places.get((int) at);
   }
 
   List<Place> find(long fromIndex, int maxBytes) {

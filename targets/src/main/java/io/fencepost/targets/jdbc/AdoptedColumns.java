@@ -6,29 +6,38 @@ import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.ComparedEntity;
+import io.fencepost.protocol.MappedColumns;
+import io.fencepost.protocol.MappedList;
 import io.fencepost.targets.jdbc.values.Fields;
 import io.fencepost.targets.jdbc.values.JsonText;
 import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Brings the values of some of a row's columns into its part, and leaves the rest of the part. */
 public final class AdoptedColumns {
   private final Map<String, JsonPointer> fields = new TreeMap<>();
+  private final Set<String> columns;
+  private final List<MappedList> lists;
 
   /**
    * @throws IllegalArgumentException unless the columns are mapped
    */
   public AdoptedColumns(ColumnMapping mapping, List<String> columns) {
+    this.columns = Set.copyOf(columns);
     for (String column : columns) {
       checkArgument(
-          mapping.containsFields(column),
+          MappedColumns.fieldsOf(mapping).containsKey(column),
           "Only a mapped column can be adopted, and '%s' is none. Map it with --options.",
           column);
-      fields.put(column, Fields.pointer(mapping.getFieldsOrThrow(column)));
+      if (mapping.containsFields(column)) {
+        fields.put(column, Fields.pointer(mapping.getFieldsOrThrow(column)));
+      }
     }
+    lists = MappedList.allOf(mapping);
   }
 
   /**
@@ -47,8 +56,51 @@ public final class AdoptedColumns {
       return Optional.empty();
     }
     JsonNode row = parse(found.getRow().toStringUtf8());
-    JsonNode part = parse(found.getPart().toStringUtf8());
-    boolean hasTaken = false;
+    JsonNode saved = parse(found.getPart().toStringUtf8());
+    JsonNode part = withValues(found, saved.deepCopy(), row, fields);
+    for (MappedList list : lists) {
+      part = withElements(found, part, row.at(list.field()), list);
+    }
+    return part.equals(saved) ? Optional.empty() : Optional.of(part.toString());
+  }
+
+  /** The key column brings the rows themselves, and any other its value in each element. */
+  private JsonNode withElements(
+      ComparedEntity found, JsonNode part, JsonNode rows, MappedList list) {
+    Map<String, JsonPointer> within = new TreeMap<>();
+    list.fields().forEach((column, field) -> within.put(list.nameOf(column), field));
+    within.keySet().retainAll(columns);
+    boolean adoptsKeys = within.remove(list.nameOfKey()) != null;
+    JsonNode saved = part.at(list.field());
+    Map<String, JsonNode> theirs = list.elementsOf(rows);
+    Map<String, JsonNode> ours = list.elementsOf(saved.deepCopy());
+    ours.replaceAll(
+        (key, element) ->
+            theirs.containsKey(key)
+                ? withValues(found, element, theirs.get(key), within)
+                : element);
+    JsonNode merged = list.listOf(ours);
+    if (adoptsKeys
+        && (found.getChangedColumnsList().contains(list.nameOfKey()) || lacks(found, saved))) {
+      merged = list.withKeysOf(rows, merged, (element, row) -> element);
+    } else if (adoptsKeys) {
+      requireAgreement(
+          found, theirs.isEmpty() || theirs.keySet().equals(ours.keySet()), list.nameOfKey());
+    }
+    if (list.elementsOf(merged).equals(list.elementsOf(saved))) {
+      return part;
+    }
+    checkArgument(
+        hasPlaceFor(part, list.field()),
+        "Its part has no place for the rows of %s.",
+        list.mapping().getTable());
+    return Fields.with(part, list.field(), merged);
+  }
+
+  /** Changes the part or the element, and returns what stands in its place. */
+  private static JsonNode withValues(
+      ComparedEntity found, JsonNode saved, JsonNode row, Map<String, JsonPointer> fields) {
+    JsonNode part = saved;
     for (Map.Entry<String, JsonPointer> each : fields.entrySet()) {
       JsonPointer field = each.getValue();
       JsonNode theirs = row.at(field);
@@ -59,17 +111,19 @@ public final class AdoptedColumns {
             "Its part has no place for the value of %s.",
             each.getKey());
         part = Fields.with(part, field, theirs);
-        hasTaken = true;
       } else {
-        checkArgument(
-            isAbsent(theirs)
-                || JsonText.same(part.at(field), theirs)
-                || found.getStanding() != ComparedEntity.Standing.DIFFERENT,
-            "Its part and its row each have a value for %s.",
-            each.getKey());
+        requireAgreement(
+            found, isAbsent(theirs) || JsonText.same(part.at(field), theirs), each.getKey());
       }
     }
-    return hasTaken ? Optional.of(part.toString()) : Optional.empty();
+    return part;
+  }
+
+  private static void requireAgreement(ComparedEntity found, boolean plainlyAgree, String column) {
+    checkArgument(
+        plainlyAgree || found.getStanding() != ComparedEntity.Standing.DIFFERENT,
+        "Its part and its row each have a value for %s.",
+        column);
   }
 
   /** A null was saved by someone, unless the part is still the row that it was imported from. */

@@ -82,13 +82,15 @@ public record AppliedTable(FenceTable table, boolean isFence) {
       if (applied != null && found != null) {
         Baseline baseline = Baseline.of(found, applied.row(), null, beganEmpty);
         RowDigest noted = Objects.requireNonNullElse(applied.row(), RowDigest.NO_ROW);
-        Baseline.Notes notes = new Baseline.Notes(found, baseline.found(), noted);
-        baseline.changedColumns().stream()
-            .filter(place -> !notes.on(place).isEmpty())
-            .forEach(place -> result.addChangedColumns(nameOfColumn.apply(place)));
-        IntStream.range(0, noted.hasRow() ? baseline.found().cells().size() : 0)
-            .filter(place -> notes.on(place).isEmpty())
-            .forEach(place -> result.addUnwrittenColumns(nameOfColumn.apply(place)));
+        if (!noted.cells().equals(baseline.found().cells())) {
+          Baseline.Notes notes = new Baseline.Notes(found, baseline.found(), noted);
+          baseline.changedColumns().stream()
+              .filter(place -> !notes.on(place).isEmpty())
+              .forEach(place -> result.addChangedColumns(nameOfColumn.apply(place)));
+          IntStream.range(0, noted.hasRow() ? baseline.found().cells().size() : 0)
+              .filter(place -> notes.on(place).isEmpty())
+              .forEach(place -> result.addUnwrittenColumns(nameOfColumn.apply(place)));
+        }
         result.setSince(baseline.since());
         int mapped = baseline.found().table();
         boolean isOfOtherMapping =

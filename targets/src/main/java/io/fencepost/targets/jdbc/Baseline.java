@@ -56,6 +56,9 @@ public record Baseline(RowDigest found, RowDigest expected, boolean isCertain) {
       boolean partAgrees = part != null && part.hasRow() == found.hasRow();
       return partAgrees ? of(found, null, part, beganEmpty) : new Baseline(found, witness, true);
     }
+    if (witness.cells().equals(found.cells())) {
+      return new Baseline(found, found, /* isCertain= */ true);
+    }
     Notes notes = new Notes(row, found, witness);
     List<Cell> expected = new ArrayList<>();
     for (Cell cell : found.cells()) {

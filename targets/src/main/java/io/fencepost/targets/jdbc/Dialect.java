@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.targets.jdbc.children.ChildSql;
 import io.fencepost.targets.jdbc.mariadb.Enumeration;
 import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import io.fencepost.targets.jdbc.session.Session;
@@ -100,8 +101,24 @@ public interface Dialect {
     return List.of();
   }
 
-  /** Queues a department's statement once for each list of arguments, in order. */
-  void runEach(Connection connection, String sql, List<List<JsonNode>> runs) throws SQLException;
+  /**
+   * Queues a department's statement once for each list of arguments, in order.
+   *
+   * @param mayShare whether they may be {@link SharedInserts}
+   */
+  void runEach(Connection connection, String sql, List<List<JsonNode>> runs, boolean mayShare)
+      throws SQLException;
+
+  /** The statement that makes the {@link HistoryTable}, if it is missing. */
+  String defineHistory();
+
+  /** An expression that spells that column of the {@link HistoryTable} as RFC 3339 does. */
+  String utcTextOf(String column);
+
+  /** What tells the server that a time's text is in UTC, or "" if no text can. */
+  default String utcSuffix() {
+    return "";
+  }
 
   /** For a department's statement, which decides the parameter's type. */
   default void bindText(PreparedStatement statement, int index, String text) throws SQLException {
@@ -122,6 +139,10 @@ public interface Dialect {
   /** Takes a description of the key column and then the mapped ones. Fails on a refused type. */
   TableSql rows(
       Connection connection, Layout layout, String keyPrefix, Sql.Reply<ResultSetMetaData> columns)
+      throws SQLException;
+
+  /** The same for a layout {@linkplain Layout#ofChildren of children}. */
+  ChildSql childRows(Connection connection, Layout layout, Sql.Reply<ResultSetMetaData> columns)
       throws SQLException;
 
   /** The statement that makes {@link Layout#deleted}, if it is missing. */

@@ -1,6 +1,8 @@
 package io.fencepost.targets.jdbc;
 
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.HistoryEvents;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.values.RejectedValue;
@@ -18,10 +20,16 @@ public final class EventStatements {
 
   private final Map<String, NamedStatement> byType = new TreeMap<>();
   private final StatementRunner runner;
+  private final Dialect dialect;
+  private final boolean isHistory;
 
-  EventStatements(Dialect dialect, Map<String, String> statements) {
-    statements.forEach(
-        (type, sql) -> byType.put(type, NamedStatement.parseForEvents(dialect, sql)));
+  EventStatements(Dialect dialect, Database database) {
+    this.dialect = dialect;
+    isHistory = HistoryEvents.goTo(database);
+    database
+        .getJdbc()
+        .getEventsMap()
+        .forEach((type, sql) -> byType.put(type, NamedStatement.parseForEvents(dialect, sql)));
     runner = new StatementRunner(dialect);
   }
 
@@ -33,7 +41,7 @@ public final class EventStatements {
   }
 
   List<Finding> check(Connection connection) throws SQLException {
-    return byType.isEmpty()
+    return byType.isEmpty() || (isHistory && !HistoryTable.exists(dialect, connection))
         ? List.of()
         : runner.check(connection, "events", List.copyOf(byType.values()));
   }
@@ -41,13 +49,43 @@ public final class EventStatements {
   /** Queues the events of a write that has passed the fence, in their order. */
   public void run(Connection connection, Write write) throws SQLException {
     List<StatementRunner.Run> runs = new ArrayList<>();
-    for (QueuedEvent event : write.getEventsList()) {
-      Write own = asWrite(event, write);
-      int index = runs.size();
-      NamedStatement statement = statementFor(event);
-      runs.add(new StatementRunner.Run(statement, statement.arguments(own, index)));
+    for (int index = 0; index < runsOf(write); index++) {
+      runs.add(runOf(write, index));
     }
     runner.run(connection, runs);
+  }
+
+  /** The same for different entities, whose events may change places and share statements. */
+  public void runTogether(Connection connection, List<Write> writes) throws SQLException {
+    int most = writes.stream().mapToInt(this::runsOf).max().orElse(0);
+    for (int index = 0; index < most; index++) {
+      Map<String, List<StatementRunner.Run>> alike = new TreeMap<>();
+      for (Write write : writes) {
+        if (index < runsOf(write)) {
+          alike
+              .computeIfAbsent(write.getEvents(index).getType(), type -> new ArrayList<>())
+              .add(runOf(write, index));
+        }
+      }
+      for (List<StatementRunner.Run> runs : alike.values()) {
+        runner.run(connection, runs, /* mayShare= */ true);
+      }
+    }
+  }
+
+  private StatementRunner.Run runOf(Write write, int index) throws SQLException {
+    QueuedEvent event = write.getEvents(index);
+    NamedStatement statement = statementFor(event);
+    return new StatementRunner.Run(
+        statement,
+        isHistory
+            ? HistoryTable.rowOf(write, statement)
+            : statement.arguments(asWrite(event, write), index));
+  }
+
+  /** In a history database, all of an update's events make one row. */
+  private int runsOf(Write write) {
+    return isHistory ? Math.min(1, write.getEventsCount()) : write.getEventsCount();
   }
 
   public void finish(Connection connection) throws SQLException {
@@ -62,12 +100,14 @@ public final class EventStatements {
     return statement;
   }
 
-  /** An event has its own update's tokens. */
+  /** An event has its own update's tokens, author and time. */
   private static Write asWrite(QueuedEvent event, Write update) {
     return Write.newBuilder()
         .setEntity(update.getEntity())
         .setToken(update.getToken())
         .setPrevious(update.getPrevious())
+        .setAuthor(update.getAuthor())
+        .setTimeMs(update.getTimeMs())
         .setValue(event.getValue())
         .build();
   }

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** What {@link Checkup} asks a server. Names are quoted, and the caller rolls back afterwards. */
 public interface Inspector {
+  record Index(List<String> columns, boolean isUnique) {}
+
   /** Fails if the statement is malformed or the user lacks a right for it. It changes no data. */
   void vet(Connection connection, String sql) throws SQLException;
 
@@ -57,7 +59,14 @@ public interface Inspector {
   /** Within the transaction of those writes. See {@code Write.epoch}. */
   default void requireEpochOf(Connection connection, List<Write> writes) throws SQLException {}
 
-  boolean isUnique(Connection connection, String table, String column) throws SQLException;
+  /** Those that cover all rows. A column is "" where an index has an expression. */
+  List<Index> indexes(Connection connection, String table) throws SQLException;
+
+  default boolean isUnique(Connection connection, String table, String column) throws SQLException {
+    return indexes(connection, table).stream()
+        .filter(it -> it.isUnique() && it.columns().size() == 1)
+        .anyMatch(it -> isSameColumn(it.columns().get(0), column));
+  }
 
   KeyCatalogue keys();
 

@@ -10,10 +10,12 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.FenceState;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
+import io.fencepost.protocol.HistoryEvents;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.ShardMark;
+import io.fencepost.protocol.TrailPage;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.FenceInUse;
@@ -39,7 +41,10 @@ import io.fencepost.targets.jdbc.postgres.PostgresSettings;
 import io.fencepost.targets.jdbc.session.BacklogPlaces;
 import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import io.fencepost.targets.jdbc.session.Transactions;
+import io.fencepost.targets.jdbc.ties.Foresight;
 import io.fencepost.targets.jdbc.ties.KnownTies;
+import io.fencepost.targets.jdbc.ties.Ties;
+import io.fencepost.targets.jdbc.ties.TyingFields;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -123,6 +128,29 @@ public final class JdbcTarget implements StampedTarget {
     }
   }
 
+  private final class OfLanes implements Lanes.Deliverer {
+    private final BooleanSupplier mayLead;
+
+    OfLanes(BooleanSupplier mayLead) {
+      this.mayLead = mayLead;
+    }
+
+    @Override
+    public CompletableFuture<List<Answer>> deliver(List<Write> writes, Lanes.Role role) {
+      return JdbcTarget.this.deliver(writes, mayLead, role);
+    }
+
+    /** The pass may have to wait for a row that a lane holds. */
+    @Override
+    public CompletableFuture<Foresight.Sight> foresee(
+        List<Write> writes, Ties ties, TyingFields tying) {
+      Foresight foresight = new Foresight(strategy, tying, deliveries.ties().referredToBy(ties));
+      return deliveries.lockWaits().shouldWait()
+          ? calls.submit(connection -> foresight.of(writes, connection))
+          : CompletableFuture.completedFuture(Foresight.Sight.blindTo(writes));
+    }
+  }
+
   private final JdbcOptions options;
   private final Dialect dialect;
   private final WriteStrategy strategy;
@@ -147,7 +175,7 @@ public final class JdbcTarget implements StampedTarget {
    * @throws IllegalArgumentException if no server could make sense of the address or the options
    */
   public JdbcTarget(Database database, FenceOwner owner) {
-    this(database, owner, UnaryOperator.identity());
+    this(HistoryTable.asDelivered(database), owner, UnaryOperator.identity());
   }
 
   /** For tests, which put faults into the way of writing. */
@@ -165,7 +193,7 @@ public final class JdbcTarget implements StampedTarget {
     nullKeys = new NullKeys(dialect, database.getJdbc());
     departmentsWrites = writingStatementsOf(database.getJdbc());
     reading = new Reading(dialect, strategy);
-    EventStatements events = new EventStatements(dialect, database.getJdbc().getEventsMap());
+    EventStatements events = new EventStatements(dialect, database);
     deliveries =
         new Delivery.Shared(
             dialect,
@@ -206,11 +234,7 @@ public final class JdbcTarget implements StampedTarget {
     if (Lanes.maySuit(writes, deliveries::isTroubled)) {
       renewTiesAhead();
       Lanes lanes =
-          new Lanes(
-              writes,
-              backlogPlaces.size(),
-              deliveries::isTroubled,
-              (some, role) -> deliver(some, mayLead, role));
+          new Lanes(writes, backlogPlaces.size(), deliveries::isTroubled, new OfLanes(mayLead));
       return calls
           .submit(connection -> deliveries.ties().forBatch(connection, writes.size()))
           .thenCompose(ties -> lanes.run(ties, deliveries.ties().tyingFields(ties)));
@@ -321,11 +345,29 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   @Override
+  public CompletableFuture<List<String>> landmarks(String after, int apart, int most) {
+    return calls.submit(
+        connection -> {
+          reading.begin(connection);
+          return strategy.landmarks(connection, after, apart, most);
+        });
+  }
+
+  @Override
   public CompletableFuture<List<String>> ownKeys(String after, int most) {
     return calls.submit(
         connection -> {
           reading.begin(connection);
           return strategy.ownKeys(connection, after, most);
+        });
+  }
+
+  @Override
+  public CompletableFuture<TrailPage> history(String entity, long afterToken) {
+    return calls.submit(
+        connection -> {
+          reading.begin(connection);
+          return HistoryTable.page(dialect, connection, entity, afterToken);
         });
   }
 
@@ -594,7 +636,11 @@ public final class JdbcTarget implements StampedTarget {
       case STATEMENTS ->
           new Statements(
               dialect, fence, options.getStatements(), options.getTyingFieldsCount() > 0);
-      case WAY_NOT_SET -> new PartsTable(dialect, fence);
+      case WAY_NOT_SET ->
+          new PartsTable(
+              dialect,
+              fence,
+              HistoryEvents.goTo(database) ? List.of(dialect.defineHistory()) : List.of());
     };
   }
 }

@@ -32,6 +32,8 @@ public record KeyColumn(String prefix, Kind kind, int maxLength) {
     BYTES
   }
 
+  private static final int DIGITS_OF_ANY_LONG = 18;
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final Pattern INTEGER = Pattern.compile("0|-?[1-9][0-9]{0,19}");
   private static final Pattern UUID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
@@ -68,7 +70,8 @@ public record KeyColumn(String prefix, Kind kind, int maxLength) {
   /** Takes a key as the server prints it, perhaps with zeros in front or spaces behind. */
   public String spell(String printed) {
     return switch (kind) {
-      case INTEGER, UNSIGNED -> new BigInteger(printed).toString();
+      case INTEGER, UNSIGNED ->
+          isPlainNumber(printed) ? printed : new BigInteger(printed).toString();
       case PADDED -> CharMatcher.is(' ').trimTrailingFrom(printed);
       case UUID, TEXT, BYTES -> printed;
     };
@@ -95,7 +98,16 @@ public record KeyColumn(String prefix, Kind kind, int maxLength) {
   }
 
   private static boolean fitsBits(String key, int bits) {
-    return INTEGER.matcher(key).matches() && new BigInteger(key).bitLength() <= bits;
+    return isPlainNumber(key)
+        || INTEGER.matcher(key).matches() && new BigInteger(key).bitLength() <= bits;
+  }
+
+  /** Most keys are, and each is looked at several times in a delivery. */
+  private static boolean isPlainNumber(String key) {
+    return !key.isEmpty()
+        && key.length() <= DIGITS_OF_ANY_LONG
+        && key.charAt(0) != '0'
+        && DIGITS.matchesAllOf(key);
   }
 
   private boolean fitsAsText(String key) {

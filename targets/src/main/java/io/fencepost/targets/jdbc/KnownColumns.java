@@ -5,8 +5,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.fencepost.targets.jdbc.session.Sql;
-import io.fencepost.targets.jdbc.values.Capacity;
 import io.fencepost.targets.jdbc.values.Column;
+import io.fencepost.targets.jdbc.values.ColumnRule;
+import io.fencepost.targets.jdbc.values.Fields;
 import io.fencepost.targets.jdbc.values.FlatFields;
 import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.SQLException;
@@ -27,14 +28,7 @@ final class KnownColumns {
 
   private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private record Rule(Column column, JsonPointer field, Optional<Capacity> capacity) {
-    Optional<String> limitAgainst(JsonNode value) {
-      return value.isNull()
-          ? Optional.of("no null, so the field must have a value")
-              .filter(any -> column.isRequired())
-          : capacity.filter(it -> !it.mayFit().test(value)).map(Capacity::limit);
-    }
-  }
+  private record Rule(Column column, JsonPointer field, ColumnRule test) {}
 
   private record Look(long nanos, List<? extends Column> columns, List<Rule> rules) {}
 
@@ -70,6 +64,11 @@ final class KnownColumns {
     }
   }
 
+  /** However old they are. None, before the first transaction. */
+  List<? extends Column> latest() {
+    return latest.columns;
+  }
+
   boolean areFresh() {
     return nanoClock.getAsLong() - latest.nanos < FRESH_NANOS;
   }
@@ -83,15 +82,11 @@ final class KnownColumns {
       return Optional.empty();
     }
     try {
-      List<JsonNode> values =
-          FlatFields.of(part.toStringUtf8(), Lists.transform(look.rules, Rule::field));
+      List<JsonNode> values = valuesOf(part, look.rules);
       for (int i = 0; i < values.size(); i++) {
-        Rule rule = look.rules.get(i);
-        Optional<String> limit = rule.limitAgainst(values.get(i));
-        if (limit.isPresent()) {
-          return Optional.of(
-              "The field '%s' does not fit the column %s. That is %s, and keeps %s."
-                  .formatted(rule.field, rule.column.name(), rule.column.declared(), limit.get()));
+        Optional<String> objection = look.rules.get(i).test.objectionTo(values.get(i));
+        if (objection.isPresent()) {
+          return objection;
         }
       }
     } catch (RejectedValue unreadable) {
@@ -100,13 +95,28 @@ final class KnownColumns {
     return Optional.empty();
   }
 
+  /** It makes a tree only if some column needs one. */
+  private static List<JsonNode> valuesOf(ByteString part, List<Rule> rules) throws RejectedValue {
+    List<JsonPointer> wanted = Lists.transform(rules, Rule::field);
+    if (rules.stream().noneMatch(it -> it.column.needsTree())) {
+      return FlatFields.of(part.toStringUtf8(), wanted);
+    }
+    List<JsonNode> values = Fields.split(part, wanted);
+    for (int i = 0; i < values.size(); i++) {
+      if (!rules.get(i).column.needsTree()) {
+        values.set(i, Fields.flat(values.get(i)));
+      }
+    }
+    return values;
+  }
+
   private List<Rule> rulesFor(List<? extends Column> columns) {
     List<Rule> rules = new ArrayList<>();
     for (int i = 0; i < columns.size(); i++) {
       Column column = columns.get(i);
-      Optional<Capacity> capacity = Capacity.of(column);
-      if ((capacity.isPresent() || column.isRequired()) && !adopting.contains(column.name())) {
-        rules.add(new Rule(column, fields.get(i), capacity));
+      JsonPointer field = fields.get(i);
+      if (!adopting.contains(column.name())) {
+        column.rule(field.toString()).ifPresent(test -> rules.add(new Rule(column, field, test)));
       }
     }
     return rules;

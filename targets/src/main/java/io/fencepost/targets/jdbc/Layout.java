@@ -1,11 +1,16 @@
 package io.fencepost.targets.jdbc;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.session.Step;
 import io.fencepost.targets.jdbc.session.Transactions;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +33,30 @@ public record Layout(
     List<List<String>> formerNames) {
   public Layout(String table, String key, List<String> columns, String deleted) {
     this(table, key, columns, deleted, Collections.nCopies(columns.size(), List.of()));
+  }
+
+  /** Its key is the parent's, and the first of its columns is a child's own key. */
+  public static Layout ofChildren(String table, String parentColumn, List<String> columns) {
+    return new Layout(table, parentColumn, columns, /* deleted= */ "");
+  }
+
+  /** What a row's digest names as its table. */
+  String identity(String keyPrefix) {
+    return table + key + keyPrefix;
+  }
+
+  public boolean isOfChildren() {
+    return deleted.isEmpty();
+  }
+
+  /** Queues a query that also keeps the table from being altered until the transaction ends. */
+  public Sql.Reply<ResultSetMetaData> describe(Connection connection) {
+    String sql = "SELECT %s FROM %s WHERE 1 = 0".formatted(allColumns(), table);
+    List<ResultSetMetaData> found = new ArrayList<>();
+    Sql.queue(
+        connection,
+        Step.of(sql).then((none, rowsMet) -> found.add(requireNonNull(none).getMetaData())));
+    return () -> Sql.onceAnswered(connection, found).get().get(0);
   }
 
   /** The key and then the others. */

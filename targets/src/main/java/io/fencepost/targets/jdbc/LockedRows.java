@@ -59,9 +59,25 @@ public interface LockedRows {
     return false;
   }
 
+  /**
+   * The entity's next write comes without a new reading of its row. It must fail as a surprise
+   * rather than replace a child row that has changed since it was locked.
+   */
+  default void doubt(String entity) {}
+
+  /** See {@link RowChanges#hasChildTables}. */
+  default boolean hasChildTables() {
+    return false;
+  }
+
   /** See {@link RowChanges#keeping}. */
   default Optional<BiPredicate<Write, RowDigest>> keeping(List<JsonPointer> fields) {
     return fields.isEmpty() ? Optional.of((write, found) -> true) : Optional.empty();
+  }
+
+  /** See {@link RowChanges#foresee}. */
+  default Optional<RowDigest> foresee(Write write) {
+    return Optional.empty();
   }
 
   /** As of the answers so far. Null if it has not been written. */

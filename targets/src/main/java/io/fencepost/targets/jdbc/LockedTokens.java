@@ -16,8 +16,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class LockedTokens {
   private final List<String> entities;
   private final Map<String, Entry> advancedInFence = new HashMap<>();
   private final Map<String, Entry> advancedInGivenUp = new HashMap<>();
+  private final Map<String, Applied> notedAhead = new HashMap<>();
   private Map<String, Entry> inFence = Map.of();
   private List<String> soughtInGivenUp = List.of();
   private Map<String, Entry> inGivenUp = Map.of();
@@ -56,8 +59,10 @@ public final class LockedTokens {
 
   public void lock(Connection connection) throws SQLException {
     if (applied != null && applied.isFence()) {
-      inFence = applied.require(connection, entities, /* locking= */ true);
+      inFence = fence.queueEntries(connection, entities, Detail.APPLIED, /* locking= */ true);
       inApplied = inFence;
+      strategy.learnColumns(connection); // It shares the round trip.
+      Sql.flush(connection);
       return;
     }
     Detail detail = fence.keepsValues() ? Detail.HASH_OF_VALUE : Detail.NONE;
@@ -141,7 +146,9 @@ public final class LockedTokens {
     facts.forEach(
         (entity, fact) -> {
           Entry held = advancedInFence.getOrDefault(entity, inFence.getOrDefault(entity, NONE));
-          notes.add(fact.asWrite(entity, held.token()));
+          if (!fact.equals(notedAhead.get(entity))) {
+            notes.add(fact.asWrite(entity, held.token()));
+          }
         });
     fence.update(connection, notes, Applied.COLUMN);
   }
@@ -184,6 +191,28 @@ public final class LockedTokens {
       List<Write> beside = round.stream().filter(LockedTokens::goesBesideValue).toList();
       advanceIn(connection, givenUp, inGivenUp, advancedInGivenUp, beside);
     }
+  }
+
+  /** The same, and notes what is foreseen in the same statement. {@link #note} corrects that. */
+  public void advance(
+      Connection connection, List<Write> round, Function<Write, Optional<Applied>> foresight)
+      throws SQLException {
+    if (givenUp == null && applied != null && applied.isFence()) {
+      List<Write> notes = new ArrayList<>();
+      for (Write write : round) {
+        String entity = write.getEntity();
+        Entry held = advancedInFence.getOrDefault(entity, inFence.get(entity));
+        Applied fact =
+            held == null || hasItsToken(write) ? null : foresight.apply(write).orElse(null);
+        if (held != null && fact != null) {
+          notes.add(fact.asWrite(entity, held.token()));
+          notedAhead.put(entity, fact);
+          advancedInFence.put(entity, new Entry(write.getToken(), null));
+        }
+      }
+      fence.update(connection, notes, Applied.COLUMN);
+    }
+    advance(connection, round);
   }
 
   /** Writes the ready-made table. No entity comes twice. */

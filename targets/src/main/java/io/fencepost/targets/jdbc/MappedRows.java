@@ -93,24 +93,41 @@ final class MappedRows implements LockedRows {
   private final TableSql table;
   private final Layout layout;
   private final List<JsonPointer> fields;
+  private final List<JsonPointer> paths;
   private final Set<String> adopting;
-  private final List<String> types;
-  private final String identity;
+  private final RowDigest noRow;
+
+  /** One for each column, without a value. */
+  private final List<Cell> blanks;
+
   private final RowWriter writer;
 
   /** The fields of parts that are yet to be written. */
   private final IdentityHashMap<ByteString, List<JsonNode>> takenApart = new IdentityHashMap<>();
 
   /**
+   * @param paths the fields, but for a child table's column the way through its list
    * @param adopting the quoted names of the columns that are being adopted
    */
-  MappedRows(TableSql table, Layout layout, List<JsonPointer> fields, Set<String> adopting) {
+  MappedRows(
+      TableSql table,
+      Layout layout,
+      List<JsonPointer> fields,
+      List<JsonPointer> paths,
+      Set<String> adopting) {
+    this.paths = paths;
     this.table = table;
     this.layout = layout;
     this.fields = fields;
     this.adopting = adopting;
-    types = table.columns().stream().map(Spelling::ofType).toList();
-    identity = layout.table() + layout.key() + table.key().prefix();
+    blanks =
+        IntStream.range(0, table.columns().size())
+            .mapToObj(
+                i ->
+                    Cell.of(
+                        layout.columns().get(i), Spelling.ofType(table.columns().get(i)), "", null))
+            .toList();
+    noRow = RowDigest.of(layout.identity(table.key().prefix()), List.of());
     writer = new RowWriter(table, layout.table(), this::digestOf);
   }
 
@@ -185,25 +202,41 @@ final class MappedRows implements LockedRows {
 
   @Override
   public Optional<BiPredicate<Write, RowDigest>> keeping(List<JsonPointer> some) {
-    if (!fields.containsAll(some)) {
-      return Optional.empty();
+    return TyingCells.of(some, paths, table.columns())
+        .map(
+            cells ->
+                (write, found) ->
+                    cells.keep(
+                        found,
+                        Objects.toString(table.key().keyOf(write.getEntity()), ""),
+                        cells.among(keptFieldsOf(write.getValue()))));
+  }
+
+  @Override
+  public boolean hasChildTables() {
+    return !paths.equals(fields);
+  }
+
+  @Override
+  public void doubt(String entity) {
+    Optional.ofNullable(table.key().keyOf(entity)).ifPresent(table::doubt);
+  }
+
+  @Override
+  public Optional<RowDigest> foresee(Write write) {
+    return Optional.ofNullable(table.key().keyOf(write.getEntity()))
+        .map(key -> digestOf(new Row(key, keptFieldsOf(write.getValue()))));
+  }
+
+  private List<JsonNode> keptFieldsOf(ByteString part) {
+    List<JsonNode> values = takenApart.get(part);
+    if (values == null) {
+      values = fieldsOf(part);
+      if (!values.get(0).isMissingNode()) {
+        takenApart.put(part, values);
+      }
     }
-    int[] places =
-        IntStream.range(0, fields.size()).filter(i -> some.contains(fields.get(i))).toArray();
-    return Optional.of(
-        (write, found) -> {
-          String key = Objects.toString(table.key().keyOf(write.getEntity()), "");
-          List<JsonNode> values = fieldsOf(write.getValue());
-          if (!values.get(0).isMissingNode()) {
-            takenApart.put(write.getValue(), values);
-          }
-          return IntStream.of(places)
-              .allMatch(
-                  i ->
-                      Cell.hashOfValue(
-                              key, Spelling.of(table.columns().get(i).form(), values.get(i)))
-                          == found.valueAt(i));
-        });
+    return values;
   }
 
   @Override
@@ -262,24 +295,28 @@ final class MappedRows implements LockedRows {
   }
 
   RowDigest noRow() {
-    return RowDigest.of(identity, List.of());
+    return noRow;
   }
 
   RowDigest digestOf(Row row) {
-    List<Cell> cells = new ArrayList<>();
-    for (int i = 0; i < types.size(); i++) {
+    List<Cell> cells = new ArrayList<>(blanks.size());
+    for (int i = 0; i < blanks.size(); i++) {
       Column column = table.columns().get(i);
       String value = Spelling.of(column.form(), row.values().get(i));
       String foreseen = ForeseenSpellings.of(column, row.values().get(i));
-      Cell cell = Cell.of(nameOfColumn(i), types.get(i), row.key(), value);
+      Cell cell = blanks.get(i).holding(Cell.hashOfValue(row.key(), value));
       boolean staysAlike = foreseen == null || foreseen.equals(value);
       cells.add(staysAlike ? cell : cell.becoming(Cell.hashOfValue(row.key(), foreseen)));
     }
-    return RowDigest.of(identity, cells);
+    return new RowDigest(noRow.table(), cells);
+  }
+
+  private List<JsonNode> fieldsOf(ByteString part) {
+    return fieldsOf(part, fields);
   }
 
   /** A part that cannot be taken apart has no value that a column could hold. */
-  private List<JsonNode> fieldsOf(ByteString part) {
+  static List<JsonNode> fieldsOf(ByteString part, List<JsonPointer> fields) {
     try {
       return Fields.split(part, fields);
     } catch (RejectedValue unreadable) {

@@ -1,7 +1,6 @@
 package io.fencepost.targets.jdbc;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,19 +14,24 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.TableSql.Row;
+import io.fencepost.targets.jdbc.children.Children;
 import io.fencepost.targets.jdbc.delivery.RowGuard;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.session.Step;
 import io.fencepost.targets.jdbc.session.Transactions;
+import io.fencepost.targets.jdbc.ties.Foresight;
+import io.fencepost.targets.jdbc.ties.TyingFields;
 import io.fencepost.targets.jdbc.values.Column;
 import io.fencepost.targets.jdbc.values.Fields;
 import io.fencepost.targets.jdbc.values.RejectedValue;
+import io.fencepost.targets.jdbc.values.RowDigest;
+import io.fencepost.targets.jdbc.values.Spelling;
 import io.fencepost.targets.jdbc.values.ValueForm;
 import java.sql.Connection;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +56,18 @@ final class MappedTable implements WriteStrategy {
 
   private final Dialect dialect;
   private final FenceTable fence;
+
+  /** With the columns of the child tables, which {@link #own} lacks. */
   private final Layout layout;
+
+  private final Layout own;
+  private final Children children;
   private final String prefix;
   private final List<JsonPointer> fields;
+
+  /** The same, but for a child table's column the way through its list. */
+  private final List<JsonPointer> paths;
+
   private final List<String> names;
   private final Set<String> adopting;
   private final boolean beganEmpty;
@@ -72,26 +86,33 @@ final class MappedTable implements WriteStrategy {
     this.dialect = dialect;
     fence = dialect.fenceTable(fenceName, false);
     applied = new AppliedTable(fence, /* isFence= */ true);
-    names = List.copyOf(columns.keySet());
+    children = new Children(dialect, mapping);
+    List<Children.Listed> listed = children.columns();
+    names = concat(columns.keySet(), Lists.transform(listed, Children.Listed::name));
     adopting =
         Set.copyOf(
             Lists.transform(
-                database.getAdoptingColumnsList(), name -> Names.column(dialect, name)));
+                database.getAdoptingColumnsList(), name -> Names.mapped(dialect, name)));
     beganEmpty = database.getMovedToEmptyTable();
     prefix = mapping.getKeyPrefix();
-    fields = columns.values().stream().map(Fields::pointer).toList();
+    List<JsonPointer> ownFields = columns.values().stream().map(Fields::pointer).toList();
+    fields = concat(ownFields, Lists.transform(listed, Children.Listed::list));
+    paths = concat(ownFields, Lists.transform(listed, Children.Listed::path));
     known = new KnownColumns(fields, adopting, System::nanoTime);
     forms = Collections.nCopies(fields.size(), ValueForm.Scalar.JSON);
     layout =
         new Layout(
             Names.table(dialect, mapping.getTable()),
             Names.column(dialect, mapping.getKeyColumn()),
-            columns.keySet().stream().map(name -> Names.column(dialect, name)).toList(),
+            names.stream().map(name -> Names.mapped(dialect, name)).toList(),
             Names.table(dialect, fenceName + "_deleted"),
             names.stream()
                 .map(name -> RenamedColumns.formerNamesOf(name, database))
-                .map(former -> former.stream().map(dialect::quote).toList())
+                .map(former -> former.stream().map(it -> Names.mapped(dialect, it)).toList())
                 .toList());
+    List<String> ownColumns =
+        columns.keySet().stream().map(it -> Names.column(dialect, it)).toList();
+    own = new Layout(layout.table(), layout.key(), ownColumns, layout.deleted());
   }
 
   @Override
@@ -111,6 +132,36 @@ final class MappedTable implements WriteStrategy {
     return Optional.of(applied);
   }
 
+  /** A column that has been altered since spells its values otherwise, and so only ties more. */
+  @Override
+  public Optional<Foresight.Notes> notesOn(TyingFields tying) {
+    List<? extends Column> columns = known.latest();
+    return TyingCells.of(tying.fields(), paths, columns)
+        .filter(cells -> !columns.isEmpty())
+        .map(this::notesIn);
+  }
+
+  private Foresight.Notes notesIn(TyingCells cells) {
+    Predicate<RowDigest> isShown = cells.shownUnder(layout, prefix);
+    List<JsonPointer> tying = cells.among(fields);
+    return (entity, noted) ->
+        Optional.ofNullable(Applied.at(noted.token(), noted.detail()))
+            .map(Applied::row)
+            .filter(row -> entity.startsWith(prefix) && isShown.test(row))
+            .map(
+                row ->
+                    part ->
+                        cells.keep(
+                            row,
+                            entity.substring(prefix.length()),
+                            MappedRows.fieldsOf(part, tying)));
+  }
+
+  @Override
+  public boolean mayLackImportedRows() {
+    return beganEmpty;
+  }
+
   @Override
   public Optional<KnownColumns> knownColumns() {
     return Optional.of(known);
@@ -124,7 +175,7 @@ final class MappedTable implements WriteStrategy {
   @Override
   public RowChanges changes(Connection connection, LockedTokens tokens, List<Write> writes)
       throws SQLException {
-    MappedRows rows = new MappedRows(open(connection), layout, fields, adopting);
+    MappedRows rows = new MappedRows(open(connection), layout, fields, paths, adopting);
     rows.prepareFor(writes);
     return new RowGuard(rows, beganEmpty, tokens, writes);
   }
@@ -149,7 +200,8 @@ final class MappedTable implements WriteStrategy {
 
   @Override
   public List<String> writing() {
-    return List.of("UPDATE " + fence.name(), "UPDATE " + layout.table());
+    return concat(
+        List.of("UPDATE " + fence.name()), Lists.transform(tables(), it -> "UPDATE " + it.table()));
   }
 
   @Override
@@ -197,7 +249,7 @@ final class MappedTable implements WriteStrategy {
     TableSql table = open(connection);
     List<ValueForm> current = table.columns().stream().map(Column::form).toList();
     forms = current;
-    MappedRows rows = new MappedRows(table, layout, fields, adopting);
+    MappedRows rows = new MappedRows(table, layout, fields, paths, adopting);
     Map<String, HeldRow> values = new HashMap<>();
     Map<String, Baseline.Seen> seen = new HashMap<>();
     entities.forEach(entity -> seen.put(entity, rows.noRow()));
@@ -220,7 +272,8 @@ final class MappedTable implements WriteStrategy {
 
   @Override
   public Optional<Step> queryOfValues() {
-    return Optional.of(Reading.noRowOf(layout.table()));
+    return Optional.of(
+        Reading.noRowOf(String.join(", ", Lists.transform(tables(), Layout::table))));
   }
 
   @Override
@@ -255,6 +308,22 @@ final class MappedTable implements WriteStrategy {
       }
       from = keys.get(keys.size() - 1);
     }
+  }
+
+  @Override
+  public List<String> landmarks(Connection connection, String after, int apart, int most)
+      throws SQLException {
+    List<String> found = new ArrayList<>();
+    String from = after.isEmpty() ? null : after.substring(prefix.length());
+    while (found.size() < most) {
+      List<String> keys = open(connection).keysAfter(from, apart);
+      if (keys.size() < apart) {
+        break;
+      }
+      from = keys.get(apart - 1);
+      found.add(prefix + from);
+    }
+    return found;
   }
 
   /**
@@ -299,8 +368,8 @@ final class MappedTable implements WriteStrategy {
       List<ValueForm> current = forms;
       return IntStream.range(0, current.size())
           .filter(i -> !adopting.contains(layout.columns().get(i)))
-          .anyMatch(
-              i -> !found.get(i).isNull() && !current.get(i).same(wanted.get(i), found.get(i)));
+          .filter(i -> Spelling.of(current.get(i), found.get(i)) != null)
+          .anyMatch(i -> !current.get(i).same(wanted.get(i), found.get(i)));
     } catch (RejectedValue unreadable) {
       return true;
     }
@@ -313,7 +382,10 @@ final class MappedTable implements WriteStrategy {
     for (String statement : table.statements()) {
       inspector.vet(connection, statement);
     }
-    List<Finding> findings = new ArrayList<>(inspector.checkStorage(connection, layout.table()));
+    List<Finding> findings = new ArrayList<>();
+    for (Layout each : tables()) {
+      findings.addAll(inspector.checkStorage(connection, each.table()));
+    }
     findings.add(
         inspector.isUnique(connection, layout.table(), layout.key())
             ? Findings.good(
@@ -322,21 +394,32 @@ final class MappedTable implements WriteStrategy {
                     .formatted(layout.table(), table.key().rule()))
             : Findings.problem(
                 "mapping", layout.key() + " may name several rows. Give it a unique index."));
-    for (String column : inspector.requiredColumns(connection, layout.table())) {
-      if (isUnmapped(column)) {
-        findings.add(
-            Findings.warning(
-                "mapping",
-                "New rows will be rejected for want of %s. Map it, or give it a default."
-                    .formatted(column)));
+    findings.addAll(children.checkKeys(connection));
+    for (Layout each : tables()) {
+      for (String column : inspector.requiredColumns(connection, each.table())) {
+        if (isUnmapped(each, column)) {
+          findings.add(
+              Findings.warning(
+                  "mapping",
+                  "New rows will be rejected for want of %s. Map it, or give it a default."
+                      .formatted(each.isOfChildren() ? each.table() + "." + column : column)));
+        }
       }
     }
     return findings;
   }
 
-  private boolean isUnmapped(String column) {
-    return Stream.concat(Stream.of(layout.key()), layout.columns().stream())
+  private boolean isUnmapped(Layout table, String column) {
+    return Stream.concat(Stream.of(table.key()), table.columns().stream())
         .noneMatch(mapped -> dialect.inspector().isSameColumn(mapped, column));
+  }
+
+  private List<Layout> tables() {
+    return concat(List.of(own), children.layouts());
+  }
+
+  private static <T> List<T> concat(Collection<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
   }
 
   @Override
@@ -345,9 +428,12 @@ final class MappedTable implements WriteStrategy {
     List<String> inUse = new ArrayList<>();
     for (String column : columns) {
       // IS NOT NULL is false for a composite with one NULL in it, which still has a text.
+      int dot = column.lastIndexOf('.');
       String sql =
           "SELECT 1 FROM %1$s WHERE %2$s IS NOT NULL OR CONCAT(%2$s) <> '' LIMIT 1"
-              .formatted(layout.table(), Names.column(dialect, column));
+              .formatted(
+                  dot < 0 ? layout.table() : Names.table(dialect, column.substring(0, dot)),
+                  Names.column(dialect, column.substring(dot + 1)));
       if (!Sql.text(connection, sql).isEmpty()) {
         inUse.add(column);
       }
@@ -387,7 +473,10 @@ final class MappedTable implements WriteStrategy {
   /** The part that would leave this very row, or why there is none. */
   private HeldRow valueOf(Row row, List<ValueForm> current) {
     if (row.values().stream().anyMatch(JsonNode::isMissingNode)) {
-      return unfit("Its value is over 1 MiB.");
+      return unfit(
+          row.values().stream().limit(own.columns().size()).anyMatch(JsonNode::isMissingNode)
+              ? "Its value is over 1 MiB."
+              : "Its child rows are over 1 MiB, or one has no key of its own.");
     }
     JsonNode part = Fields.join(fields, row.values());
     if (part.isNull()) {
@@ -411,19 +500,12 @@ final class MappedTable implements WriteStrategy {
         .allMatch(i -> forms.get(i).same(wanted.get(i), held.get(i)));
   }
 
-  /** The query also keeps the table from being altered until the transaction ends. */
   private TableSql open(Connection connection) throws SQLException {
     return Transactions.of(connection)
         .once(this, TableSql.class, () -> known.learnFrom(() -> describe(connection)));
   }
 
   private TableSql describe(Connection connection) throws SQLException {
-    String sql = "SELECT %s FROM %s WHERE 1 = 0".formatted(layout.allColumns(), layout.table());
-    List<ResultSetMetaData> columns = new ArrayList<>();
-    Sql.queue(
-        connection,
-        Step.of(sql).then((none, rowsMet) -> columns.add(requireNonNull(none).getMetaData())));
-    return dialect.rows(
-        connection, layout, prefix, () -> Sql.onceAnswered(connection, columns).get().get(0));
+    return children.around(dialect.rows(connection, own, prefix, own.describe(connection)));
   }
 }

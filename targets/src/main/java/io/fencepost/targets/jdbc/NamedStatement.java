@@ -10,10 +10,14 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.values.FlatFields;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -27,11 +31,15 @@ import java.util.stream.IntStream;
  * @param parameters the name of each {@code ?}, such as entity or value.field
  * @param cast the indexes of those that are all that a CAST holds
  * @param defect why it can never work, or "" if only the server can tell
+ * @param utcSuffix see {@link Dialect#utcSuffix}
  */
 public record NamedStatement(
-    String sql, List<String> parameters, Set<Integer> cast, String defect) {
+    String sql, List<String> parameters, Set<Integer> cast, String defect, String utcSuffix) {
   private static final String FIELD = "value.";
-  private static final Set<String> NAMES = Set.of("entity", "token", "previous", "value");
+  private static final Set<String> NAMES =
+      Set.of("entity", "token", "previous", "value", "caller", "actor", "time");
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   private static final Pattern BEFORE_CAST = Pattern.compile("(?i)\\bCAST\\s*\\(\\s*$");
   private static final Pattern AFTER_CAST = Pattern.compile("(?i)\\s+AS\\b");
@@ -55,7 +63,7 @@ public record NamedStatement(
         dialect,
         text,
         name -> NAMES.contains(name) || name.startsWith(FIELD),
-        ":entity, :token, :previous, :value or :value.FIELD");
+        ":entity, :token, :previous, :caller, :actor, :time, :value or :value.FIELD");
   }
 
   public static NamedStatement parseForEvents(Dialect dialect, String text) {
@@ -63,7 +71,7 @@ public record NamedStatement(
         dialect,
         text,
         name -> NAMES.contains(name) || name.equals("index") || name.startsWith(FIELD),
-        ":entity, :token, :index, :previous, :value or :value.FIELD");
+        ":entity, :token, :index, :previous, :caller, :actor, :time, :value or :value.FIELD");
   }
 
   static NamedStatement parse(
@@ -99,7 +107,8 @@ public record NamedStatement(
         dialect.fitForParameters(sql.substring(0, end)),
         List.copyOf(parameters),
         Set.copyOf(cast),
-        hidesCode ? HIDDEN_CODE : defectOf(outline.substring(0, end)));
+        hidesCode ? HIDDEN_CODE : defectOf(outline.substring(0, end)),
+        dialect.utcSuffix());
   }
 
   /**
@@ -147,7 +156,10 @@ public record NamedStatement(
             case "token" -> LongNode.valueOf(write.getToken());
             case "index" -> LongNode.valueOf(index);
             case "previous" -> LongNode.valueOf(write.getPrevious());
-            case "value" -> json.isEmpty() ? NullNode.getInstance() : TextNode.valueOf(json);
+            case "caller" -> textOrNull(write.getAuthor().getCaller());
+            case "actor" -> textOrNull(write.getAuthor().getActor());
+            case "time" -> textOrNull(timeOf(write));
+            case "value" -> textOrNull(json);
             default -> fields.next();
           });
     }
@@ -161,6 +173,16 @@ public record NamedStatement(
         .filter(i -> arguments.get(i).isNumber() || arguments.get(i).isBoolean())
         .mapToObj(parameters::get)
         .findFirst();
+  }
+
+  private String timeOf(Write write) {
+    return write.getTimeMs() == 0
+        ? ""
+        : TIME.format(Instant.ofEpochMilli(write.getTimeMs())) + utcSuffix;
+  }
+
+  private static JsonNode textOrNull(String text) {
+    return text.isEmpty() ? NullNode.getInstance() : TextNode.valueOf(text);
   }
 
   private static String defectOf(String outline) {

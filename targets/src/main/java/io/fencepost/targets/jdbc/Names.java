@@ -35,7 +35,15 @@ public final class Names {
     return table.substring(0, start) + "fencepost_%08x%s".formatted(table.hashCode(), ending);
   }
 
-  static String column(Dialect dialect, String name) {
+  /** A mapped column, which has its table's name in front if that is a child table. */
+  static String mapped(Dialect dialect, String name) {
+    return Splitter.on('.')
+        .splitToStream(name)
+        .map(part -> column(dialect, part))
+        .collect(joining("."));
+  }
+
+  public static String column(Dialect dialect, String name) {
     checkArgument(
         NAME.matcher(name).matches() && name.getBytes(UTF_8).length <= MAX_BYTES,
         "'%s' cannot name a table or a column. Use 1 to %s letters, digits, spaces, _, $ or -.",

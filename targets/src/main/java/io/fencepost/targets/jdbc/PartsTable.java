@@ -22,8 +22,17 @@ final class PartsTable implements WriteStrategy {
   private final FenceTable fence;
   private final FenceTable givenUp;
   private final AppliedTable applied;
+  private final List<String> moreTables;
 
   PartsTable(Dialect dialect, String name) {
+    this(dialect, name, List.of());
+  }
+
+  /**
+   * @param moreTables the statements that make what else the database needs
+   */
+  PartsTable(Dialect dialect, String name, List<String> moreTables) {
+    this.moreTables = moreTables;
     fence = dialect.fenceTable(name, true);
     givenUp = dialect.tableBeside(name, "_given_up");
     applied = new AppliedTable(dialect.tableBeside(name, "_applied"), /* isFence= */ false);
@@ -37,6 +46,7 @@ final class PartsTable implements WriteStrategy {
   @Override
   public List<String> definition() {
     return Stream.of(
+            moreTables,
             givenUp.definition(),
             List.of(applied.table().definitionWithApplied()),
             fence.definition())

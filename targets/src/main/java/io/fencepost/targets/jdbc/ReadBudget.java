@@ -9,7 +9,7 @@ import java.sql.SQLException;
  * always fits.
  */
 public final class ReadBudget {
-  private static final long MAX_BYTES = 8 << 20;
+  public static final long MAX_BYTES = 8 << 20;
 
   /** Fewer at a time may do. */
   public static final class Exceeded extends SQLException {
@@ -40,7 +40,7 @@ public final class ReadBudget {
     };
   }
 
-  void requireRoom() throws Exceeded {
+  public void requireRoom() throws Exceeded {
     if (bytes > mostBytes) {
       throw new Exceeded();
     }

@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc;
 
 import com.google.common.collect.Maps;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.MappedColumns;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +18,8 @@ public final class RenamedColumns {
   /** The new description, with a note of each field that it or an earlier one has moved. */
   public static Database noted(Database before, Database after) {
     Map<String, String> former = new TreeMap<>();
-    Map<String, String> now = after.getJdbc().getColumns().getFieldsMap();
-    for (Map<String, String> earlier :
-        List.of(before.getFormerColumnsMap(), before.getJdbc().getColumns().getFieldsMap())) {
+    Map<String, String> now = fieldsOf(after);
+    for (Map<String, String> earlier : List.of(before.getFormerColumnsMap(), fieldsOf(before))) {
       earlier.forEach(
           (column, field) -> {
             if (!field.equals(now.get(column)) && now.containsValue(field)) {
@@ -34,8 +34,7 @@ public final class RenamedColumns {
   public static Database notedBesideEmpty(
       Database before, Database after, Collection<String> empty) {
     Database noted = noted(before, after);
-    Collection<String> fields =
-        Maps.filterKeys(after.getJdbc().getColumns().getFieldsMap(), empty::contains).values();
+    Collection<String> fields = Maps.filterKeys(fieldsOf(after), empty::contains).values();
     return noted.toBuilder()
         .clearFormerColumns()
         .putAllFormerColumns(
@@ -44,10 +43,14 @@ public final class RenamedColumns {
   }
 
   static List<String> formerNamesOf(String column, Database database) {
-    String field = database.getJdbc().getColumns().getFieldsOrThrow(column);
+    String field = fieldsOf(database).get(column);
     return database.getFormerColumnsMap().entrySet().stream()
         .filter(it -> it.getValue().equals(field))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  private static Map<String, String> fieldsOf(Database database) {
+    return MappedColumns.fieldsOf(database.getJdbc().getColumns());
   }
 }

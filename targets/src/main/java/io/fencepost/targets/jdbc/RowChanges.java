@@ -41,6 +41,11 @@ public interface RowChanges {
     return Optional.empty();
   }
 
+  /** Whether a part goes into further tables, whose writes nobody counts. */
+  default boolean hasChildTables() {
+    return false;
+  }
+
   /** How many rows of that table it has written, as of the answers so far. */
   default long rowsWritten() {
     return 0;
@@ -61,6 +66,13 @@ public interface RowChanges {
   default void putOffReading(boolean isCounted) {}
 
   default void readBackTheRest() throws SQLException {}
+
+  /**
+   * What {@link #finish} will give for that write, if its row keeps each field as it is spelled.
+   */
+  default Optional<Applied> foresee(Write write) {
+    return Optional.empty();
+  }
 
   /** Queues the change of the data, and its reading back. No entity comes twice. */
   void write(List<Write> withData) throws SQLException;

@@ -15,7 +15,15 @@ public interface SideEffects {
   /** Queues the undoing of what an update has set for the rest of its transaction. */
   default void putSettingsBack() {}
 
-  /** The same after the last update, for the sake of Fencepost's own statements. */
+  /** After {@link #begin}: whether that has anything to do. */
+  default boolean maySetSettings() {
+    return false;
+  }
+
+  /**
+   * The same as {@link #putSettingsBack} after the last update, for the sake of Fencepost's own
+   * statements.
+   */
   default void putSettingsBackIfAllowed() {}
 
   /** Whether a statement on that table is done with each row before it writes the next. */
@@ -34,6 +42,11 @@ public interface SideEffects {
 
   /** Whether {@link #writeUnwatched} notices every change that others make to the table. */
   default boolean countsWrites() {
+    return false;
+  }
+
+  /** Whether no trigger can change a row on its way into that table. It may take a round trip. */
+  default boolean takesRowsAsGiven(String table) throws SQLException {
     return false;
   }
 

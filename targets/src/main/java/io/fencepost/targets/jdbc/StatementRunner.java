@@ -38,6 +38,10 @@ final class StatementRunner {
 
   /** Queues them in order. */
   void run(Connection connection, List<Run> all) throws SQLException {
+    run(connection, all, /* mayShare= */ false);
+  }
+
+  void run(Connection connection, List<Run> all, boolean mayShare) throws SQLException {
     if (all.isEmpty()) {
       return;
     }
@@ -47,7 +51,7 @@ final class StatementRunner {
     for (Run each : all) {
       NamedStatement needed = each.statement();
       if (!needed.equals(current)) {
-        dialect.runEach(connection, current.sql(), runs);
+        dialect.runEach(connection, current.sql(), runs, mayShare);
         runs = new ArrayList<>();
         current = needed;
       }
@@ -58,7 +62,7 @@ final class StatementRunner {
       guard.requireNoneAmong(connection, arguments);
       runs.add(guard.withPlainBits(arguments));
     }
-    dialect.runEach(connection, current.sql(), runs);
+    dialect.runEach(connection, current.sql(), runs, mayShare);
   }
 
   /** Before a transaction that has {@link #run} anything commits. */

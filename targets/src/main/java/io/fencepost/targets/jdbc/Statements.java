@@ -14,6 +14,8 @@ import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.delivery.ReadGuard;
 import io.fencepost.targets.jdbc.delivery.RowVerdict;
 import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.ties.Foresight;
+import io.fencepost.targets.jdbc.ties.TyingFields;
 import io.fencepost.targets.jdbc.values.PartDigest;
 import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -83,6 +86,17 @@ final class Statements implements WriteStrategy {
   @Override
   public boolean mayAwaitAlterations() {
     return keepsNotes() && written.mayLackColumn();
+  }
+
+  @Override
+  public Optional<Foresight.Notes> notesOn(TyingFields tying) {
+    return !hasTyingFields || tying.anyRowTies()
+        ? Optional.empty()
+        : Optional.of(
+            (entity, noted) ->
+                WrittenParts.digestIn(Map.of(entity, noted), entity)
+                    .filter(it -> !it.equals(PartDigest.UNKNOWN) && !it.equals(PartDigest.DELETED))
+                    .map(digest -> part -> PartDigest.agreeIn(tying.fields(), digest, part)));
   }
 
   /** Only these give a use to what was written. */

@@ -51,6 +51,12 @@ public interface TableSql {
   /** Few rows are in memory at once. Locking keeps others from them until the transaction ends. */
   void visit(List<String> keys, boolean locking, RowVisitor visitor) throws SQLException;
 
+  /**
+   * Makes its locks wait for, and keep out, new rows that refer to the locked ones. A deletion
+   * would otherwise cascade to a child that was committed after the guard had looked.
+   */
+  default void lockAgainstNewChildren() {}
+
   /** False if the key column has got another order, and its copy has not followed yet. */
   boolean sortsLikeDeleted() throws SQLException;
 
@@ -75,6 +81,9 @@ public interface TableSql {
   default void afterQueued(Sql.Action action) throws SQLException {
     Sql.afterQueued(connection(), action);
   }
+
+  /** See {@link LockedRows#doubt}. */
+  default void doubt(String key) {}
 
   void insert(List<Row> rows) throws SQLException;
 

@@ -5,6 +5,8 @@ import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.ties.Foresight;
+import io.fencepost.targets.jdbc.ties.TyingFields;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -49,6 +51,16 @@ public interface WriteStrategy {
     return Optional.empty();
   }
 
+  /** Empty unless the fence has digests that show those fields. */
+  default Optional<Foresight.Notes> notesOn(TyingFields tying) {
+    return Optional.empty();
+  }
+
+  /** Whether the first update of an imported entity may have to insert its row. */
+  default boolean mayLackImportedRows() {
+    return false;
+  }
+
   /** Empty unless it maps columns. */
   default Optional<KnownColumns> knownColumns() {
     return Optional.empty();
@@ -88,6 +100,12 @@ public interface WriteStrategy {
 
   /** See {@link io.fencepost.targets.Target#ownKeys}. */
   default List<String> ownKeys(Connection connection, String after, int most) throws SQLException {
+    return List.of();
+  }
+
+  /** See {@link io.fencepost.targets.Target#landmarks}. */
+  default List<String> landmarks(Connection connection, String after, int apart, int most)
+      throws SQLException {
     return List.of();
   }
 

@@ -201,7 +201,7 @@ public final class WrittenParts {
     return judged.build();
   }
 
-  private static Optional<String> digestIn(Map<String, Entry> entries, String entity) {
+  static Optional<String> digestIn(Map<String, Entry> entries, String entity) {
     return wordsIn(entries, entity).findFirst();
   }
 

@@ -126,17 +126,10 @@ class ChangedRowTest extends OnEachServer {
   @Test
   void aChangeThatIsCommittedWhileTheUpdateWaitsIsSeen() throws SQLException {
     IntStream.rangeClosed(1, 4).forEach(id -> offer(target, visit(id, 1)));
-    try (Connection other = server.process().connect()) {
-      other.setAutoCommit(false);
-      Sql.run(other, "UPDATE t SET phone = 'corrected' WHERE id = 2");
-      CompletableFuture<List<Answer>> call =
-          target.apply(IntStream.rangeClosed(1, 4).mapToObj(id -> visit(id, 2)).toList());
-      while (!call.isDone() && !someoneWaits()) {
-        Thread.onSpinWait();
-      }
-      other.commit();
-      call.join();
-    }
+    commitWhileAwaited(
+        "UPDATE t SET phone = 'corrected' WHERE id = 2",
+        target,
+        IntStream.rangeClosed(1, 4).mapToObj(id -> visit(id, 2)).toList());
 
     assertThat(verdicts(target, visit(2, 2))).containsExactly(ROW_CHANGED);
     assertThat(rows()).contains("2 corrected 1");
@@ -435,16 +428,6 @@ class ChangedRowTest extends OnEachServer {
             "1 1 r1byUwTJ2adD1w9iBEM1T67xHNaEqm3yUimxDw");
     server.execute("UPDATE fencepost_fence SET applied = '%s'".formatted(ofEarlierVersions));
     assertThat(verdicts(target, visit(1, 2))).containsExactly(APPLIED);
-  }
-
-  private boolean someoneWaits() throws SQLException {
-    try (Connection admin = server.process().connectAsAdmin()) {
-      String sql =
-          server.either(
-              "SELECT 1 FROM pg_locks WHERE NOT granted",
-              "SELECT 1 FROM information_schema.global_status WHERE variable_name = 'INNODB_ROW_LOCK_CURRENT_WAITS' AND variable_value > 0");
-      return !Sql.text(admin, sql).isEmpty();
-    }
   }
 
   private Target remapped(String options) {

@@ -62,6 +62,18 @@ class ColumnTypesTest extends OnEachServer {
     return all.stream().map(each -> dynamicTest(each.type(), () -> roundTrip(target, each)));
   }
 
+  @TestFactory
+  Stream<DynamicTest> everyValueSurvivesInAChildRow() throws IOException {
+    server.execute(
+        "CREATE TABLE p (id int PRIMARY KEY, n int)", "INSERT INTO p VALUES (0, 0), (1, 0)");
+    Target target =
+        connect(
+            url,
+            "{columns: {table: p, key_column: id, fields: {n: n}, children: {list: {table: t, parent_column: n, key_column: id, as_object: true, fields: {v: v, w: w}}}}}");
+    return TypeSamples.of(server).stream()
+        .map(each -> dynamicTest(each.type(), () -> roundTripInChildren(target, each)));
+  }
+
   @Test
   void everyOtherTypeInTheServersCatalogueIsRefused() throws IOException {
     List<String> others =
@@ -142,6 +154,33 @@ class ColumnTypesTest extends OnEachServer {
         assertThat(inserted).as("%s after an insert", samples.type()).contains(before.get(i));
       }
     }
+  }
+
+  /** The second parent has no children. It makes the transactions lean. */
+  private void roundTripInChildren(Target target, TypeSamples samples) {
+    fill(samples.type(), samples.values());
+    server.execute("ALTER TABLE t ADD w int");
+    List<String> before = stored(samples.type());
+    String imported = target.read(List.of("0"), true).join().get(0).getValue().toStringUtf8();
+    String patched = imported.replace("\"w\":null", "\"w\":1");
+    List<String> parts = new ArrayList<>(List.of(imported, patched));
+    if (samples.values().stream().noneMatch(value -> value.startsWith("~"))) {
+      parts.addAll(List.of("{}", imported, imported.replace("\"v\":", "\"u\":"), patched));
+    }
+
+    for (String part : parts) {
+      token++;
+      assertThat(
+              offer(
+                  target,
+                  of(Write.Kind.RESTORE, write("0", token, 0, part)),
+                  of(Write.Kind.RESTORE, write("1", token, 0, "{}"))))
+          .allMatch(this::isApplied);
+      if (part.contains("\"v\":")) {
+        assertThat(stored(samples.type())).isEqualTo(before);
+      }
+    }
+    assertThat(server.query("SELECT DISTINCT w FROM t")).containsExactly("1");
   }
 
   private static ByteString withAnotherFieldPatched(ByteString part) throws PatchRefused {

@@ -124,6 +124,17 @@ class ConflictTest extends OnEachServer {
   }
 
   @Test
+  void deferralLetsASwapPassThatOwnStatementsWrite() {
+    server.execute("INSERT INTO stays VALUES ('x', '1'), ('y', '2')");
+    Target target =
+        connect("{statements: {write: 'UPDATE stays SET bed = :value.bed WHERE id = :entity'}}");
+
+    assertThat(verdicts(target, move("x", "2"), move("y", "1")))
+        .containsOnly(server.either(APPLIED, CONFLICT));
+    assertThat(beds()).isEqualTo(server.either(List.of("x=2", "y=1"), List.of("x=1", "y=2")));
+  }
+
+  @Test
   void deferralLetsASwapPassThatComesAfterAStepWhichNeverCould() {
     Target target = connect(MAPPED);
     offer(target, move("x", "1"), move("y", "2"), move("holder", "3"));

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
+import io.fencepost.protocol.Author;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Write;
@@ -69,6 +70,33 @@ public class EventStatementsTest extends OnEachServer {
   @BeforeEach
   void createTables() {
     server.execute(TABLES.toArray(String[]::new));
+  }
+
+  @Test
+  void statementsAndEventsGetTheUpdatesCallerActorAndTimeAsValues() {
+    boolean isPostgres = server == Server.POSTGRES;
+    server.execute(
+        "CREATE TABLE trail (n SERIAL, caller text, actor text, moment %s)"
+            .formatted(isPostgres ? "timestamptz" : "datetime(6)"));
+    String note = "'INSERT INTO trail (caller, actor, moment) VALUES (:caller, :actor, :time)'";
+    Target target = connect("{statements: {write: %1$s}, events: {charge: %1$s}}".formatted(note));
+    String actor = "Ø'); DROP TABLE trail; -- :time ?";
+    Write signed =
+        withPart("a", 1, 0, "10", charge(1)).toBuilder()
+            .setAuthor(Author.newBuilder().setCaller("ward-7").setActor(actor))
+            .setTimeMs(1_800_000_000_001L)
+            .build();
+
+    assertThat(verdicts(target, signed, withPart("a", 2, 1, "11"))).containsOnly(APPLIED);
+
+    String moment = isPostgres ? "'2027-01-15 09:00:00.001000+01'" : "'2027-01-15 08:00:00.001000'";
+    assertThat(
+            server.query("SELECT actor FROM trail WHERE caller = 'ward-7' AND moment = " + moment))
+        .containsExactly(actor, actor);
+    assertThat(
+            server.query(
+                "SELECT count(*) FROM trail WHERE caller IS NULL AND actor IS NULL AND moment IS NULL"))
+        .containsExactly("1");
   }
 
   @Test

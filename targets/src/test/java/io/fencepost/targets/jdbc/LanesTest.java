@@ -79,11 +79,7 @@ class LanesTest extends OnEachServer {
   @ParameterizedTest
   @EnumSource
   void aLockedRowDelaysOnlyWhatIsTiedToIt(Way way) throws SQLException {
-    Target target = open(way);
-    target
-        .apply(
-            IntStream.range(0, 70).mapToObj(n -> next("p" + n, new Stay(n, null)).build()).toList())
-        .join();
+    Target target = openWithSeventyInBeds(way);
     List<Write> batch = new ArrayList<>();
     batch.add(next("p0", new Stay(null, null)).build());
     batch.add(next("p1", new Stay(0, null)).build());
@@ -109,6 +105,92 @@ class LanesTest extends OnEachServer {
     assertThat(target.apply(batch.subList(0, 4)).join())
         .extracting(Answer::getVerdict)
         .containsOnly(APPLIED);
+  }
+
+  /** Both moves are committed while a lane still waits for its row. */
+  @ParameterizedTest
+  @EnumSource
+  void tiedUpdatesDoNotWaitForTheLanes(Way way) throws SQLException {
+    Target target = openWithSeventyInBeds(way);
+    List<Write> batch = movesAndThenOrders();
+
+    try (Connection clerk = server.process().connect()) {
+      clerk.setAutoCommit(false);
+      Sql.run(clerk, "SELECT id FROM stays WHERE id = 'p9' FOR UPDATE");
+      List<Answer> answers = target.apply(batch).join();
+      clerk.rollback();
+
+      assertThat(answers.get(9).getWaits()).isTrue();
+      assertThat(answers.get(9).getMessage()).contains("locked");
+      assertThat(answers).filteredOn(it -> it.getVerdict() == APPLIED).hasSize(69);
+      assertThat(answers.get(1).getLane()).isLessThan(answers.get(2).getLane());
+    }
+  }
+
+  /** On MariaDB, the check of her baby's key would wait for the lane that held her row. */
+  @Test
+  void aMotherGoesWithTheUpdateThatRefersToHer() {
+    Target target = openWithSeventyInBeds(Way.COLUMNS);
+    List<Write> batch = new ArrayList<>(List.of(next("p0", new Stay(0, "p5")).build()));
+    IntStream.range(1, 70).forEach(n -> batch.add(next("p" + n, new Stay(n, null)).build()));
+
+    List<Answer> answers = target.apply(batch).join();
+
+    assertThat(answers).extracting(Answer::getVerdict).containsOnly(APPLIED);
+    assertThat(answers)
+        .filteredOn(it -> it.getLane() == answers.get(0).getLane())
+        .containsExactly(answers.get(0), answers.get(5));
+  }
+
+  @Test
+  void aRowThatALaneFindsChangedIsJudgedInTheSameBatch() {
+    Target target = openWithSeventyInBeds(Way.COLUMNS);
+    server.execute("UPDATE stays SET bed = 99 WHERE id = 'p9'");
+
+    List<Answer> answers = target.apply(movesAndThenOrders()).join();
+
+    assertThat(answers.get(9).getVerdict()).isEqualTo(Answer.Verdict.ROW_CHANGED);
+    assertThat(answers).filteredOn(it -> it.getVerdict() == APPLIED).hasSize(69);
+  }
+
+  /** By the keys that were known, only the second update is tied. By the new one it must wait. */
+  @Test
+  void aKeyThatIsNewStopsThePassBesideTheLanes() {
+    Target target = openWithSeventyInBeds(Way.COLUMNS);
+    server.execute("ALTER TABLE stays ADD CONSTRAINT one_pulse UNIQUE (pulse)");
+    List<Write> open = new ArrayList<>(List.of(next("p0", new Stay(0, null)).build()));
+    String pulseOfFirst = json("{'admitted':true,'bed':99,'pulse':1}");
+    open.add(
+        next("p1", new Stay(99, null)).setValue(ByteString.copyFromUtf8(pulseOfFirst)).build());
+    IntStream.range(2, 70).forEach(n -> open.add(next("p" + n, new Stay(n, null)).build()));
+
+    for (int round = 0; round < 3 && !open.isEmpty(); round++) {
+      List<Write> batch = List.copyOf(open);
+      List<Answer> answers = target.apply(batch).join();
+      assertThat(answers).extracting(Answer::getVerdict).isSubsetOf(APPLIED, VERDICT_UNSPECIFIED);
+      open.removeIf(it -> answers.get(batch.indexOf(it)).getVerdict() == APPLIED);
+    }
+
+    assertThat(open).isEmpty();
+  }
+
+  private Target openWithSeventyInBeds(Way way) {
+    Target target = open(way);
+    target
+        .apply(
+            IntStream.range(0, 70).mapToObj(n -> next("p" + n, new Stay(n, null)).build()).toList())
+        .join();
+    return target;
+  }
+
+  private List<Write> movesAndThenOrders() {
+    List<Write> batch = new ArrayList<>();
+    batch.add(next("p0", new Stay(null, null)).build());
+    batch.add(next("p1", new Stay(0, null)).build());
+    IntStream.range(2, 70)
+        .forEach(
+            n -> batch.add(next("p" + n, new Stay(n, null)).addEvents(event("order")).build()));
+    return batch;
   }
 
   @ParameterizedTest
@@ -187,6 +269,22 @@ class LanesTest extends OnEachServer {
     assertThat(
             server.query("SELECT o.id FROM orders o JOIN audit a ON a.n = o.token AND a.id = o.id"))
         .hasSize(9);
+  }
+
+  @Test
+  void aRefusedEventIsBlamedAloneAlthoughItSharedItsStatement() {
+    Target target = open(Way.COLUMNS);
+    server.execute("ALTER TABLE orders ADD CHECK (id <> 'p40')");
+    List<Write> batch =
+        IntStream.range(0, 70)
+            .mapToObj(n -> next("p" + n, new Stay(null, null)).addEvents(event("note")).build())
+            .toList();
+
+    List<Answer> answers = target.apply(batch).join();
+
+    assertThat(answers.get(40).getVerdict()).isEqualTo(REJECTED);
+    assertThat(answers).filteredOn(it -> it.getVerdict() == APPLIED).hasSize(69);
+    assertThat(server.query("SELECT id FROM orders")).hasSize(69).doesNotHaveDuplicates();
   }
 
   @Test
@@ -305,6 +403,9 @@ class LanesTest extends OnEachServer {
       while (random.nextInt(3) == 0) {
         write.addEvents(event(random.nextInt(20) == 0 ? "dispense" : "order"));
       }
+      if (write.getEventsCount() == 0 && lastToken % 2 == 0 || lastToken % 7 == 0) {
+        write.addEvents(event("note"));
+      }
       history.add(write.build());
     }
     return history;
@@ -334,6 +435,7 @@ class LanesTest extends OnEachServer {
     return """
         {%s, %s tied_events: [dispense], events: {
           order: "INSERT INTO orders (id, token, pulse) VALUES (:entity, :token, (SELECT pulse FROM stays WHERE id = :entity))",
+          note: "INSERT INTO orders (id, token, pulse) VALUES (:entity, :token, :index)",
           dispense: "UPDATE stock SET given = concat(given, ' ', CAST(:token AS char(9)))"}}"""
         .formatted(
             forParts(way), way == Way.STATEMENTS ? "tying_fields: [bed, mother, admitted]," : "");

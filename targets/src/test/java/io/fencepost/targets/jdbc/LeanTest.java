@@ -12,6 +12,8 @@ import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -42,6 +44,7 @@ class LeanTest extends OnEachServer {
             """
             {columns: {table: stays, key_column: id, fields: {dose: dose, level: level}}, events: {
               note: "INSERT %s INTO notes (word) VALUES (:value.text)",
+              insist: "UPDATE stays SET dose = 9 WHERE id = :value.text",
               nudge: "UPDATE stays SET level = 1.0000001 WHERE id = :value.text"}}"""
                 .formatted(server.either("", "IGNORE")));
     offer(target, dose("a", "1"), dose("b", "1"), dose("c", "1"));
@@ -87,6 +90,52 @@ class LeanTest extends OnEachServer {
     assertThat(
             verdicts(target, dose("a", "2.25"), dose("b", "2.25"), dose("a", "3"), dose("c", "2")))
         .containsExactly(REJECTED, REJECTED, GAP, APPLIED);
+  }
+
+  @Test
+  void aValueThatATriggerChangesIsRejectedAlthoughAnEventChangesItBack() {
+    addCap();
+
+    assertThat(verdicts(target, with(dose("a", "9"), "insist", "a"), dose("b", "2")))
+        .containsExactly(REJECTED, APPLIED);
+  }
+
+  /** These are enough for MariaDB to be asked about the table's triggers. */
+  @Test
+  void soItIsAmongManyEventsAndWithATriggerThatIsNew() {
+    assertThat(verdicts(target, beforeManyNotes(dose("b", "2")))).containsOnly(APPLIED);
+    addCap();
+
+    assertThat(verdicts(target, beforeManyNotes(with(dose("a", "9"), "insist", "a"))))
+        .startsWith(REJECTED)
+        .containsOnlyOnce(REJECTED);
+  }
+
+  @Test
+  void amongManyEventsARoundedValueAndAChangedRowAreStillNoticed() {
+    Write[] batch =
+        beforeManyNotes(dose("c", "2.25"), with(dose("a", "2"), "nudge", "b"), dose("b", "2"));
+
+    assertThat(verdicts(target, batch)).startsWith(REJECTED, APPLIED, ROW_CHANGED, APPLIED);
+  }
+
+  private Write[] beforeManyNotes(Write... first) {
+    return Stream.concat(
+            Stream.of(first),
+            IntStream.range(0, 20).mapToObj(n -> with(dose("p" + n, "1"), "note", "x")))
+        .toArray(Write[]::new);
+  }
+
+  private void addCap() {
+    String cap = "IF NEW.dose = 9 AND OLD.dose = 1 THEN %s NEW.dose = 5; END IF";
+    if (server == Server.POSTGRES) {
+      server.execute(
+          "CREATE FUNCTION cap() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$"
+              .formatted(cap.formatted("")));
+    }
+    server.execute(
+        "CREATE TRIGGER cap BEFORE UPDATE ON stays FOR EACH ROW "
+            + server.either("EXECUTE FUNCTION cap()", cap.formatted("SET")));
   }
 
   @Test

@@ -46,7 +46,7 @@ class ManyRejectionsTest extends OnEachServer {
 
     Way(String forParts) {
       options =
-          "{%s events: {charge: 'INSERT INTO charges VALUES (:entity, :token, :value)'}}"
+          "{%s independent_entities: true, events: {charge: 'INSERT INTO charges VALUES (:entity, :token, :value)'}}"
               .formatted(forParts);
     }
   }
@@ -120,7 +120,10 @@ class ManyRejectionsTest extends OnEachServer {
     List<Write> writes = IntStream.range(0, ENTITIES).mapToObj(n -> charge(n, 1, n % 2)).toList();
 
     Map<Write, Verdict> verdicts =
-        deliver(connect("{events: {charge: 'CALL charge_or_undo(:entity, :value)'}}"), writes);
+        deliver(
+            connect(
+                "{independent_entities: true, events: {charge: 'CALL charge_or_undo(:entity, :value)'}}"),
+            writes);
 
     assertThat(writes.stream().map(verdicts::get))
         .containsExactlyElementsOf(

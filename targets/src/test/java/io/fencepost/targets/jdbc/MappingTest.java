@@ -44,6 +44,16 @@ class MappingTest extends OnEachServer {
   }
 
   @Test
+  void landmarksAreTheKeysThatEndFullPages() {
+    server.execute("INSERT INTO patients (id) VALUES (8), (9), (10), (11), (12), (13), (14)");
+    Target target = connect(PATIENTS);
+    offer(target);
+
+    assertThat(target.landmarks("", 2, 2).join()).containsExactly("patient/9", "patient/11");
+    assertThat(target.landmarks("patient/11", 2, 2).join()).containsExactly("patient/13");
+  }
+
+  @Test
   void fieldsBecomeColumnsAndReadBackAsAPartThatMatches() {
     Target target = connect(PATIENTS);
     Write write =

@@ -7,8 +7,12 @@ import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.session.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -72,6 +76,30 @@ public abstract class OnEachServer {
                 condition,
                 server.either(
                     "RAISE disk_full", "SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1021")));
+  }
+
+  /** Someone else runs the statement, and commits only once the writes wait for that. */
+  void commitWhileAwaited(String statement, Target target, List<Write> writes) throws SQLException {
+    try (Connection other = server.process().connect()) {
+      other.setAutoCommit(false);
+      Sql.run(other, statement);
+      CompletableFuture<List<Answer>> call = target.apply(writes);
+      while (!call.isDone() && !someoneWaits()) {
+        Thread.onSpinWait();
+      }
+      other.commit();
+      call.join();
+    }
+  }
+
+  private boolean someoneWaits() throws SQLException {
+    try (Connection admin = server.process().connectAsAdmin()) {
+      String sql =
+          server.either(
+              "SELECT 1 FROM pg_locks WHERE NOT granted",
+              "SELECT 1 FROM information_schema.global_status WHERE variable_name = 'INNODB_ROW_LOCK_CURRENT_WAITS' AND variable_value > 0");
+      return !Sql.text(admin, sql).isEmpty();
+    }
   }
 
   public static List<Answer> offer(Target target, Write... writes) {

@@ -15,8 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What MariaDB hides from the account may tie entities together, so it needs order. */
 class OutOfSightTest extends OnEachServer {
   private static final String MAPPED =
-      "trusted_code: [fire, p], columns: {table: t, key_column: id, fields: {bed: bed}}";
-  private static final String RIGHTS = "SELECT, REFERENCES, TRIGGER, SHOW VIEW";
+      "trusted_code: [fire], columns: {table: t, key_column: id, fields: {bed: bed}}";
 
   OutOfSightTest() {
     super(Server.MARIADB);
@@ -24,7 +23,7 @@ class OutOfSightTest extends OnEachServer {
 
   @BeforeEach
   void createTables() throws SQLException {
-    server.execute("CREATE TABLE t (id int PRIMARY KEY, bed int)", "CREATE TABLE log (n int)");
+    server.execute("CREATE TABLE t (id int PRIMARY KEY, bed int)");
     server.executeAsAdmin(
         "CREATE SCHEMA unseen",
         "CREATE TABLE unseen.beds (n int PRIMARY KEY, ward int, bed int)",
@@ -36,35 +35,15 @@ class OutOfSightTest extends OnEachServer {
     server.executeAsAdmin(
         "SET foreign_key_checks = 0",
         "DROP SCHEMA unseen",
-        "REVOKE %s ON *.* FROM fencepost".formatted(RIGHTS));
+        "REVOKE REFERENCES ON *.* FROM fencepost");
   }
 
   @Test
-  void aTriggerWithAnothersRightsMayCallAnUnseenFunction() throws SQLException {
+  void aTriggerWithAnothersRightsIsSeen() throws SQLException {
     server.executeAsAdmin(
         "CREATE TRIGGER fire BEFORE UPDATE ON t FOR EACH ROW SET NEW.bed = unseen.take(NEW.bed)");
 
-    assertOrderedUnlessDeclared("fire has another account's rights");
-  }
-
-  @Test
-  void aFunctionInAPackageIsNotListed() {
-    server.execute(
-        "SET sql_mode = 'ORACLE,STRICT_ALL_TABLES'",
-        "CREATE PACKAGE p AS FUNCTION take(it int) RETURN int; END",
-        "CREATE PACKAGE BODY p AS FUNCTION take(it int) RETURN int AS BEGIN UPDATE log SET n = it; RETURN it; END; END",
-        "CREATE TRIGGER fire BEFORE UPDATE ON t FOR EACH ROW BEGIN :NEW.bed := p.take(:NEW.bed); END");
-
-    assertOrderedUnlessDeclared("the code of take cannot be read");
-  }
-
-  @Test
-  void anAccountThatSeesAllCodeHasNoSuchDoubt() throws SQLException {
-    server.executeAsAdmin(
-        "CREATE TRIGGER fire AFTER UPDATE ON t FOR EACH ROW INSERT INTO log VALUES (ABS(NEW.bed))",
-        "GRANT %s ON *.* TO fencepost".formatted(RIGHTS));
-
-    assertThat(whyOrdered(MAPPED)).isEmpty();
+    assertOrderedUnlessDeclared("the trigger fire");
   }
 
   @Test

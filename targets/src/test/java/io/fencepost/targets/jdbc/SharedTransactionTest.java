@@ -254,7 +254,8 @@ class SharedTransactionTest extends OnEachServer {
         "CREATE FUNCTION tick() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN CALL grow_older(); RETURN NULL; END $$",
         "CREATE TRIGGER tick AFTER INSERT ON t EXECUTE FUNCTION tick()");
 
-    offer(connect(MAPPED), write("a", 1, 0), write("b", 2, 0), write("c", 3, 0));
+    Target target = connect("{independent_entities: true, " + MAPPED.substring(1));
+    offer(target, write("a", 1, 0), write("b", 2, 0), write("c", 3, 0));
 
     assertThat(server.query("SELECT age FROM t ORDER BY id"))
         .as("Ages")
@@ -263,7 +264,7 @@ class SharedTransactionTest extends OnEachServer {
 
   @Test
   void updatesStillShareAStatementWhoseTriggerWritesOnlyElsewhere() {
-    Target target = connect("{}");
+    Target target = connect("{independent_entities: true}");
     offer(target);
     server.execute(
         "CREATE TABLE sizes (n int)",

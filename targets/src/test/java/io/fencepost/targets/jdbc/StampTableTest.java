@@ -108,6 +108,23 @@ class StampTableTest extends OnEachServer implements Ownership {
   }
 
   @Test
+  void aPauseCanWaitForTheLookThatIsAboutToMakeTables() {
+    CompletableFuture<Boolean> isTold = new CompletableFuture<>();
+    owner.beforeSayingIfResumed = isTold::join;
+    Target target = connectAs(owner);
+    CompletableFuture<?> look = target.onlooker().page("", 1, false);
+
+    CompletableFuture<?> underWay = target.looksUnderWay();
+
+    assertThat(underWay).isNotDone();
+    isTold.complete(true);
+    underWay.join();
+    assertThat(ownColumns()).isNotEmpty();
+    look.join();
+    assertThat(target.looksUnderWay()).isDone();
+  }
+
+  @Test
   void anOnlookerReadsAPausedFenceWithoutStampingIt() {
     offer(connect("{}"), write("a", 1, 0));
     List<String> before = ownColumns();

@@ -18,12 +18,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UnforeseenWritesTest extends OnEachServer {
   private static final String MAPPED = "columns: {table: t, key_column: id, fields: {bed: ''}}}";
   private static final String DECLARED = "{independent_entities: true, " + MAPPED;
-  private static final String FIRE =
-      "CREATE OR REPLACE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ";
-  private static final String END = "; RETURN NULL; END $$;";
 
-  /** The search follows no operator to its function. */
-  private static final String HIDDEN = "IF NEW.bed > 100 THEN PERFORM NEW.id ### NEW.bed; END IF";
+  /** No search follows a check's operator to its function. */
+  private static final String HIDDEN =
+      "ALTER TABLE t ADD CONSTRAINT hidden CHECK (CASE WHEN bed > 100 THEN id ### bed > 0 END)";
 
   UnforeseenWritesTest() {
     super(Server.POSTGRES);
@@ -45,7 +43,7 @@ class UnforeseenWritesTest extends OnEachServer {
   @ValueSource(ints = {101, 102})
   void aTableThatTheSearchCannotFindTurnsOrderOnUntilTheWayToItIsGone(int secondBed)
       throws InterruptedException {
-    addTrigger("t", HIDDEN);
+    server.execute(HIDDEN);
     Target target = connect("{" + MAPPED);
 
     assertThat(move(target, 1, 101, secondBed).get(0).getNeedsOrder()).isTrue();
@@ -54,7 +52,7 @@ class UnforeseenWritesTest extends OnEachServer {
     assertThat(offer(target, inOrder(write("a", 1, 0, "101"))))
         .allMatch(it -> it.getVerdict() == APPLIED && !it.getUntied());
 
-    server.execute("DROP TRIGGER fire ON t");
+    server.execute("DROP TABLE t", "CREATE TABLE t (id text PRIMARY KEY, bed int)");
     Thread.sleep(1_100);
     assertThat(offer(target, inOrder(write("a", 2, 1)), write("b", 3, 0)).get(0).getUntied())
         .isTrue();
@@ -62,7 +60,7 @@ class UnforeseenWritesTest extends OnEachServer {
 
   @Test
   void aNodeThatGetsABatchInOrderDoesNotEndTheOrderWhichAnotherHasAskedFor() {
-    addTrigger("t", HIDDEN);
+    server.execute(HIDDEN);
 
     assertThat(offer(connect("{" + MAPPED), inOrder(write("a", 1, 0, "101"))))
         .allMatch(it -> it.getVerdict() == APPLIED && !it.getUntied());
@@ -76,12 +74,9 @@ class UnforeseenWritesTest extends OnEachServer {
         "ALTER TABLE t ADD mother text REFERENCES t",
         "CREATE TRIGGER copy AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION copy()",
         "CREATE CONSTRAINT TRIGGER copy AFTER UPDATE ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION copy()",
-        FIRE + "PERFORM move(NEW.id, NEW.bed)" + END,
-        FIRE + "PERFORM count(*) FROM t" + END,
-        FIRE + "IF EXISTS (SELECT FROM t WHERE bed = 2) THEN RAISE 'taken'; END IF" + END
+        "CREATE RULE copy AS ON DELETE TO t DO ALSO DELETE FROM stays"
       })
   void aTieThatIsAddedBetweenTwoSearchesCountsAtOnce(String change) {
-    addTrigger("t", "NULL");
     Target target = connect("{" + MAPPED);
     move(target, 1, 1, 2);
     move(target, 2, 1, 2);
@@ -92,8 +87,8 @@ class UnforeseenWritesTest extends OnEachServer {
   }
 
   @Test
-  void anAuditThatIsAddedBetweenTwoSearchesNeedsNoOrder() {
-    Target target = connect("{" + MAPPED);
+  void aDeclaredAuditThatIsAddedBetweenTwoSearchesNeedsNoOrder() {
+    Target target = connect(DECLARED);
     move(target, 1, 1, 2);
     addTrigger("t", "INSERT INTO log VALUES (NEW.id)");
 
@@ -104,7 +99,7 @@ class UnforeseenWritesTest extends OnEachServer {
 
   @Test
   void aDeclarationAnswersAnUnknownTableButNotANewKey() {
-    addTrigger("t", HIDDEN);
+    addTrigger("t", "PERFORM move(NEW.id, NEW.bed)");
     Target target = connect(DECLARED);
     assertThat(move(target, 1, 101, 102)).extracting(Answer::getVerdict).containsOnly(APPLIED);
     server.execute("CREATE UNIQUE INDEX ON t (bed)");
@@ -132,7 +127,7 @@ class UnforeseenWritesTest extends OnEachServer {
   void aHiddenAlterationIsADoubt() {
     server.execute(
         "CREATE OR REPLACE FUNCTION move(who text, there int) RETURNS int LANGUAGE plpgsql AS 'BEGIN CREATE TABLE IF NOT EXISTS audit (id text REFERENCES t); RETURN 1; END'");
-    addTrigger("t", HIDDEN);
+    server.execute(HIDDEN);
     Target target = connect("{" + MAPPED);
 
     assertThat(move(target, 1, 101, 102).get(0).getNeedsOrder()).isTrue();

@@ -369,11 +369,13 @@ class WholeEffectTest extends OnEachServer {
   }
 
   @Test
-  void andLeavesNoPreparedStatementsBehind() {
+  void andLeavesNoPreparedStatementsBehindButOneOfEachThatIsKept() {
     if (server == Server.POSTGRES) {
       server.execute("CREATE TABLE t (v int)");
       Target target =
-          connect(statement("INSERT INTO t SELECT count(*) FROM pg_prepared_statements"));
+          connect(
+              statement(
+                  "INSERT INTO t SELECT count(*) - count(DISTINCT statement) FILTER (WHERE strpos(statement, 'kept') BETWEEN 1 AND 9) FROM pg_prepared_statements"));
       for (int token = 1; token <= 50; token++) {
         offer(target, write("1", token, token - 1));
       }

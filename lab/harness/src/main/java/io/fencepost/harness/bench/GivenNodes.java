@@ -1,7 +1,12 @@
 package io.fencepost.harness.bench;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.Resources;
 import com.google.common.net.HostAndPort;
 import io.fencepost.harness.Words;
+import io.fencepost.harness.check.AuditTable;
+import io.fencepost.harness.check.DepartmentSchema;
 import io.fencepost.harness.cluster.Operator;
 import io.fencepost.harness.crew.Crew;
 import io.fencepost.harness.crew.FarClock;
@@ -13,6 +18,9 @@ import io.fencepost.targets.store.DividedStore;
 import io.fencepost.targets.store.StoreClient;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.net.URL;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -42,8 +50,10 @@ public record GivenNodes(
 
   /** What an operator's commands can do to these nodes. */
   public interface Admin {
-    /** Takes each database's name and address. Throws unless the cluster is a new one. */
-    void found(Map<String, String> databases);
+    /**
+     * Takes addresses and files of options by their databases. Throws unless the cluster is new.
+     */
+    void found(Map<String, String> databases, Map<String, Path> options);
 
     Charter charter();
   }
@@ -125,7 +135,8 @@ public record GivenNodes(
         });
   }
 
-  private List<Crew.Store> found(Workload workload, Crew crew, Consumer<String> narrator) {
+  private List<Crew.Store> found(Workload workload, Crew crew, Consumer<String> narrator)
+      throws IOException {
     narrator.accept("Starting " + Words.count(workload.databases().size(), "database"));
     List<Fault> inReach =
         workload.faults().stream().filter(it -> !isOutOfReach(it) && !it.addsNode()).toList();
@@ -141,8 +152,30 @@ public record GivenNodes(
       databases.put(name, DividedStore.addressOf(its));
     }
     narrator.accept("Founding the cluster");
-    admin.found(databases);
+    Path folder = Files.createTempDirectory("fencepost-options");
+    try {
+      admin.found(databases, saveOptions(workload, folder));
+    } finally {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
     return stores;
+  }
+
+  private static Map<String, Path> saveOptions(Workload workload, Path folder) throws IOException {
+    Map<String, Path> files = new LinkedHashMap<>();
+    for (int number = 0; number < workload.databases().size(); number++) {
+      Workload.Database database = workload.databases().get(number);
+      if (database.writing() != Workload.Writing.PARTS) {
+        URL options =
+            database.writing().isDepartment()
+                ? DepartmentSchema.saveOptions(workload, number, folder)
+                : AuditTable.optionsFor(database.writing());
+        files.put(
+            database.name(),
+            Files.write(folder.resolve(number + ".json"), Resources.toByteArray(options)));
+      }
+    }
+    return files;
   }
 
   private static List<Crew.Store> storesOf(Charter charter, Workload workload) throws IOException {

@@ -17,7 +17,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a benchmark found; {@code docs/benchmark.md} defines each figure. These names, in snake
+ * What a benchmark found; {@code workloads/README.md} defines each figure. These names, in snake
  * case, are the JSON report's. A figure is null if there was nothing to measure.
  *
  * @param peer the other system that ran the workload, if it was not Fencepost

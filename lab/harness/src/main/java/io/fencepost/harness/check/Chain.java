@@ -1,5 +1,6 @@
 package io.fencepost.harness.check;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Arrays;
@@ -46,6 +47,22 @@ final class Chain {
 
   Write writeAt(int position) {
     return writes.get(position - 1);
+  }
+
+  /** Of just those databases' parts. */
+  long digestAt(int position, int[] databases) {
+    long digest = 0;
+    for (int database : databases) {
+      int last = position;
+      while (last > 0 && !Ints.contains(writeAt(last).targets, database)) {
+        last--;
+      }
+      if (last > 0) {
+        Write write = writeAt(last);
+        digest += RecordDigest.term(database, write.valueHashes[write.indexOf(database)]);
+      }
+    }
+    return digest;
   }
 
   long digestAt(int position) {

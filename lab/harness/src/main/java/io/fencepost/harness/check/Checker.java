@@ -105,7 +105,7 @@ public final class Checker {
     new DeliveryCheck(entity, databases, draws.databaseWithBeds(), findings)
         .run(writes, applied, held);
     Chain chain = new Chain(writes);
-    new ViewCheck(entity, chain, circumstances.skewMicros(), findings).run(operations);
+    new ViewCheck(entity, chain, draws, circumstances.skewMicros(), findings).run(operations);
     new TokenCheck(entity, circumstances.skewMicros(), findings).run(operations, writes);
     chain.writes().forEach(this::count);
     checkedOperations.add(operations.size());

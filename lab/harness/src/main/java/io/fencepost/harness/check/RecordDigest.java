@@ -15,7 +15,11 @@ public final class RecordDigest {
 
   public static long of(EntityRecord record, List<String> databases) {
     long digest = 0;
+    List<String> only = record.only().orElse(null);
     for (int database = 0; database < databases.size(); database++) {
+      if (only != null && !only.contains(databases.get(database))) {
+        continue;
+      }
       Optional<ByteString> part = record.partBytes(databases.get(database));
       if (part.isPresent()) {
         digest += term(database, RunningHash.ofValue(part.get()));

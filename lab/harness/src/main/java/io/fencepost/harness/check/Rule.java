@@ -2,7 +2,7 @@ package io.fencepost.harness.check;
 
 import java.util.Locale;
 
-/** The ways in which a history can break a promise. {@code docs/benchmark.md} explains each. */
+/** The ways in which a history can break a promise. {@code workloads/README.md} explains each. */
 public enum Rule {
   LOST_UPDATE,
   STALE_VIEW,

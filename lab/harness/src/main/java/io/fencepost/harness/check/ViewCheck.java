@@ -2,8 +2,10 @@ package io.fencepost.harness.check;
 
 import io.fencepost.harness.check.HighWater.Mark;
 import io.fencepost.harness.check.Operation.Outcome;
+import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.Draws.Conduct;
 import io.fencepost.harness.workload.TrafficStream.Op;
+import io.fencepost.harness.workload.WriteIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,12 +14,14 @@ import java.util.List;
 final class ViewCheck {
   private final int entity;
   private final Chain chain;
+  private final Draws draws;
   private final long skewMicros;
   private final Findings findings;
 
-  ViewCheck(int entity, Chain chain, long skewMicros, Findings findings) {
+  ViewCheck(int entity, Chain chain, Draws draws, long skewMicros, Findings findings) {
     this.entity = entity;
     this.chain = chain;
+    this.draws = draws;
     this.skewMicros = skewMicros;
     this.findings = findings;
   }
@@ -117,7 +121,7 @@ final class ViewCheck {
       if (!mayBeUnsaved) {
         findings.add(Rule.UNSAVED_VIEW, entity, "a version was shown but never saved", viewer);
       }
-    } else if (viewer.digestShown() != chain.digestAt(position)) {
+    } else if (viewer.digestShown() != digestFor(viewer, position)) {
       findings.add(Rule.WRONG_PARTS, entity, "a version was shown with the wrong parts", viewer);
     } else if (position > 0) {
       Write writer = chain.writeAt(position);
@@ -126,6 +130,16 @@ final class ViewCheck {
             Rule.UNSAVED_VIEW, entity, "a version was shown before it was sent", viewer, writer);
       }
     }
+  }
+
+  private long digestFor(Operation viewer, int position) {
+    boolean askedForSome =
+        viewer.op() == Op.UPDATE
+            && WriteIds.stream(viewer.id()) != WriteIds.PRELOAD
+            && draws.shapeOf(viewer.id()).only();
+    return askedForSome
+        ? chain.digestAt(position, draws.targets(viewer.id(), entity))
+        : chain.digestAt(position);
   }
 
   /** Once a version was acknowledged, or shown as durable, nobody may see an older one. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,14 +37,6 @@ final class ClusterSetup {
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError");
   private static final int FEWEST_STORES_TO_OPTIMIZE = 6;
-  // As the launcher has it.
-  private static final List<String> SHENANDOAH =
-      List.of(
-          "-XX:+UseShenandoahGC",
-          "-XX:+UnlockExperimentalVMOptions",
-          "-XX:-ShenandoahPacing",
-          "-XX:ShenandoahControlIntervalMin=10",
-          "-XX:ShenandoahMinFreeThreshold=25");
   private static final List<String> INIT_OPTIONS =
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
@@ -134,10 +127,13 @@ final class ClusterSetup {
 
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + spec.nodeHeapMegabytes() + "m");
-    if (spec.nodeOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(SHENANDOAH);
-    }
     options.addAll(steadyOptions());
+    // The launcher names the archive that `fencepost prepare` has made of its jars.
+    Optional.ofNullable(System.getenv("FENCEPOST_CLASSES"))
+        .ifPresent(archive -> options.add("-XX:SharedArchiveFile=" + archive));
+    if (spec.nodeOptions().stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add("-XX:-UseG1GC");
+    }
     options.addAll(spec.nodeOptions());
     writeArguments(node.name(), options, List.of("node", "--config=" + folder.config(node.name())));
   }

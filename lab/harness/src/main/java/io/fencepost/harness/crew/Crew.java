@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -88,7 +89,7 @@ public final class Crew implements AutoCloseable {
    */
   public List<Store> hostStores(Workload workload, Map<String, Integer> counts, String node) {
     List<Planned> planned = plan(workload, counts);
-    Map<Planned, LoadMachine> hosts = spread(planned);
+    Map<Planned, LoadMachine> hosts = spread(planned, workload.realDatabases().keySet());
     Map<String, String> addresses = new HashMap<>();
     onEach(
             hosts.values().stream().distinct().toList(),
@@ -223,7 +224,8 @@ public final class Crew implements AutoCloseable {
     return planned;
   }
 
-  private Map<Planned, LoadMachine> spread(List<Planned> stores) {
+  /** Real servers get the machines that send no load to themselves, if there are others too. */
+  private Map<Planned, LoadMachine> spread(List<Planned> stores, Set<String> realServers) {
     List<LoadMachine> hosts = machines(Offer::hostsStores);
     if (hosts.isEmpty()) {
       throw new IllegalArgumentException("no machine hosts the stores; leave out one --no-stores");
@@ -234,9 +236,14 @@ public final class Crew implements AutoCloseable {
     Map<Planned, LoadMachine> places = new HashMap<>();
     List<Planned> heaviestFirst = new ArrayList<>(stores);
     heaviestFirst.sort(Comparator.comparingDouble(Planned::weight).reversed());
+    List<LoadMachine> idle = hosts.stream().filter(it -> !it.offer().sendsLoad()).toList();
+    boolean keepsApart = !realServers.isEmpty() && !idle.isEmpty() && idle.size() < hosts.size();
     for (Planned store : heaviestFirst) {
+      boolean isReal = realServers.contains(store.database());
+      List<LoadMachine> fit =
+          hosts.stream().filter(it -> !keepsApart || idle.contains(it) == isReal).toList();
       LoadMachine lightest =
-          Collections.min(hosts, Comparator.comparing(host -> weights.getOrDefault(host, 0.0)));
+          Collections.min(fit, Comparator.comparing(host -> weights.getOrDefault(host, 0.0)));
       weights.merge(lightest, store.weight(), Double::sum);
       places.put(store, lightest);
     }

@@ -93,7 +93,11 @@ public final class OwnMachine implements LoadMachine, AutoCloseable {
             storeFolder));
     workload.realDatabases().forEach(spec::realServer);
     List<String> readyMade = new ArrayList<>();
+    List<String> hosted = spec.build().databases();
     for (Workload.Database database : workload.databases()) {
+      if (!hosted.contains(database.name())) {
+        continue;
+      }
       Writing writing = database.writing();
       if (writing.isDepartment()) {
         int number = workload.databases().indexOf(database);

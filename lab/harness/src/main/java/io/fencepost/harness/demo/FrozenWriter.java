@@ -13,7 +13,6 @@ import io.fencepost.targets.store.StoreClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 
 /** A writer stops dead while it holds the lock, and wakes up believing that it still does. */
 final class FrozenWriter implements Act {
@@ -49,13 +48,11 @@ final class FrozenWriter implements Act {
           "is granted token %d after %.1f s, when A's lease has run out",
           fresh.token(),
           waited.toMillis() / 1e3);
-      stage.audit().commit(PATIENT, fresh, Map.of("pharmacy", NEW_DOSE)).join();
-      narrator.event("server B", "commits %s: saved", NEW_DOSE);
+      long saved = stage.prescribe("server B", serverB, PATIENT, fresh, grant -> NEW_DOSE);
 
       Polling.until(FREEZE, () -> System.nanoTime() - frozenNanos >= FREEZE.toNanos());
       boolean fenced = isFenced(stale, narrator);
-      Polling.until(
-          Duration.ofSeconds(30), () -> pharmacy.get(PATIENT).getToken() == fresh.token());
+      Polling.until(Duration.ofSeconds(30), () -> pharmacy.get(PATIENT).getToken() == saved);
       Answer.Verdict verdict = writeDirectly(pharmacy, stale);
       narrator.event(
           "server A",

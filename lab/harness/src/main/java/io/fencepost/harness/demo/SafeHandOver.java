@@ -5,13 +5,13 @@ import io.fencepost.client.Grant;
 import io.fencepost.harness.cluster.Polling;
 import io.fencepost.targets.store.StoreClient;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The same two writers, and an even slower database, through Fencepost. */
 final class SafeHandOver implements Act {
   private static final String PATIENT = "patient/42";
-  private static final String BOTH = "[\"penicillin\",\"latex\"]";
+  private static final String DOCTOR_FIRST = "[\"penicillin\",\"latex\"]";
+  private static final String NURSE_FIRST = "[\"latex\",\"penicillin\"]";
 
   @Override
   public String title() {
@@ -32,28 +32,33 @@ final class SafeHandOver implements Act {
       stage.cluster().pause("pharmacy");
       Grant first = doctor.lock(PATIENT);
       narrator.event("doctor", "is granted token %d, with %s", first.token(), allergies(first));
-      CompletableFuture<Grant> waiting = nurse.lockAsync(PATIENT);
       narrator.event("nurse", "asks for the lock, and waits");
-      add(stage, "doctor", first, "penicillin");
-
-      Grant second = waiting.join();
-      narrator.event("nurse", "is granted token %d, with %s", second.token(), allergies(second));
-      add(stage, "nurse", second, "latex");
+      CompletableFuture<Long> nursesToken =
+          nurse
+              .lockAsync(PATIENT)
+              .thenApplyAsync(
+                  second -> {
+                    narrator.event(
+                        "nurse", "is granted token %d, with %s", second.token(), allergies(second));
+                    return add(stage, "nurse", nurse, second, "latex");
+                  });
+      long doctorsToken = add(stage, "doctor", doctor, first, "penicillin");
+      long last = Math.max(doctorsToken, nursesToken.join());
 
       stage.cluster().resume("pharmacy");
-      Polling.until(
-          Duration.ofSeconds(30), () -> pharmacy.get(PATIENT).getToken() == second.token());
+      Polling.until(Duration.ofSeconds(30), () -> pharmacy.get(PATIENT).getToken() == last);
       String stored = pharmacy.get(PATIENT).getValue().toStringUtf8();
+      String both = last == doctorsToken ? NURSE_FIRST : DOCTOR_FIRST;
       narrator.event("pharmacy", "wakes up, and is given both updates in order");
       narrator.blankLine();
-      narrator.check(stored.equals(BOTH), "The database holds %s.", BOTH);
+      narrator.check(stored.equals(both), "The database holds %s.", both);
     }
   }
 
-  private static void add(Stage stage, String writer, Grant grant, String allergy) {
-    String allergies = Allergies.with(allergies(grant), allergy);
-    stage.audit().commit(PATIENT, grant, Map.of("pharmacy", allergies)).join();
-    stage.narrator().event(writer, "commits %s: saved", allergies);
+  private static long add(
+      Stage stage, String writer, Fencepost client, Grant first, String allergy) {
+    return stage.prescribe(
+        writer, client, PATIENT, first, grant -> Allergies.with(allergies(grant), allergy));
   }
 
   private static String allergies(Grant grant) {

@@ -103,6 +103,8 @@ final class Deliveries {
             .clearAlsoRestores()
             .clearDecision()
             .clearCanWait()
+            .clearTimeMs()
+            .clearAuthor()
             .build()
             .equals(
                 givenUp

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * The confirmed updates that the replicas keep. They go with a replica's disk, and never expire.
@@ -46,8 +45,8 @@ final class KeptModel {
       }
 
       @Override
-      public void keep(KeptBlock block, long bytes, Supplier<KeptEntries> entries) {
-        KeptEntries own = entries.get();
+      public void keep(KeptBlock block, long bytes, Trimmed trimmed) {
+        KeptEntries own = trimmed.entries();
         Copies copies = blocks.computeIfAbsent(block, first -> new Copies(own, new ArrayList<>()));
         Rule.SAME_STATE.require(
             own.getEntriesCount() == block.getCount() && own.equals(copies.entries()),

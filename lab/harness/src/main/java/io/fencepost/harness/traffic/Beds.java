@@ -5,6 +5,7 @@ import io.fencepost.client.EntityRecord;
 import io.fencepost.harness.check.Operation;
 import io.fencepost.harness.workload.Chart;
 import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Stay;
 import io.fencepost.harness.workload.TrafficStream.Op;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a history valid under a unique bed and a foreign key to the mother. A bed is given out
  * again only once the update that left it was acknowledged, and a mother is a patient whose first
  * {@link Chart} was. Both come as soon as that allows, from any client, so that a database which
- * takes the updates in another order refuses them. All of a run's clients share one. Safe for any
- * thread.
+ * takes the updates in another order refuses them. All of a machine's clients share one. Safe for
+ * any thread.
  */
 final class Beds {
   private static final double NEWBORN_SHARE = 0.05;
@@ -32,7 +33,13 @@ final class Beds {
 
   private final IntArrayFIFOQueue free = new IntArrayFIFOQueue();
   private final IntList admitted = new IntArrayList();
+  private final Share share;
   private int unusedBeds;
+
+  /** Each load machine has its own share of the beds that nobody has had yet. */
+  Beds(Share share) {
+    this.share = share;
+  }
 
   /** Records the stay that a run will write. Null if it writes none. */
   @Nullable Move plan(Caller.Shared shared, Operation run, EntityRecord record) {
@@ -76,7 +83,9 @@ final class Beds {
   }
 
   private synchronized int takeBed(int entities) {
-    return free.isEmpty() ? entities + unusedBeds++ : free.dequeueInt();
+    return free.isEmpty()
+        ? entities + share.index() + share.count() * unusedBeds++
+        : free.dequeueInt();
   }
 
   private synchronized void release(int bed) {

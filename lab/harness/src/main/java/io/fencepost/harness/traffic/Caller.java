@@ -21,7 +21,9 @@ import io.fencepost.harness.check.RecordDigest;
 import io.fencepost.harness.workload.Draws;
 import io.fencepost.harness.workload.Draws.Conduct;
 import io.fencepost.harness.workload.Draws.Decision;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.protocol.Code;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -47,7 +49,7 @@ final class Caller {
       Beds beds) {
     /** For callers that write nothing. */
     Shared(Draws draws, List<String> databases, History history, ScheduledExecutorService timer) {
-      this(draws, databases, history, timer, new Beds());
+      this(draws, databases, history, timer, new Beds(Share.ALL));
     }
   }
 
@@ -122,6 +124,12 @@ final class Caller {
               return changeAfter(stallMicros, latestRun).thenCompose(grant::commitAsync);
             }),
         this::saved);
+  }
+
+  String[] databasesWritten() {
+    return Arrays.stream(shared.draws().targets(call.id(), call.entity()))
+        .mapToObj(shared.databases()::get)
+        .toArray(String[]::new);
   }
 
   /** Fails without sending anything, because too many operations are outstanding. */

@@ -33,12 +33,13 @@ final class Clients implements Callers {
   private static final int OTHER_FILES = 500;
 
   private final Int2ObjectMap<Fencepost> byNumber = new Int2ObjectOpenHashMap<>();
-  private final Beds beds = new Beds();
+  private final Beds beds;
   private final ScheduledExecutorService timer;
 
   Clients(String endpoints, int count, Share share, ScheduledExecutorService timer) {
     this.timer = timer;
     int nodes = endpoints.split(",", -1).length;
+    beds = new Beds(share);
     int[] numbers = share.below(count).toArray();
     requireFiles((long) numbers.length * nodes);
     RateLimiter connections = RateLimiter.create(CONNECTIONS_A_SECOND);
@@ -99,8 +100,9 @@ final class Clients implements Callers {
   }
 
   private static void update(
-      Caller caller, Call call, Fencepost client, Options options, Draws draws) {
+      Caller caller, Call call, Fencepost client, Options usual, Draws draws) {
     TrafficStream stream = draws.shapeOf(call.id());
+    Options options = stream.only() ? usual.withOnly(caller.databasesWritten()) : usual;
     if (call.conduct() != Conduct.NORMAL) {
       caller.freeze(client, options, (long) (stream.stallSeconds() * 1e6));
     } else if (stream.thinkMillis().equals(Range.ZERO)) {

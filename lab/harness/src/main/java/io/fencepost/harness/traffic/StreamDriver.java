@@ -31,7 +31,7 @@ final class StreamDriver {
   private final Tally tally;
   private final long zeroMicros;
   private final long startedMicros = nowMicros();
-  private final long mostOutstanding;
+  private final long callerBytes;
 
   StreamDriver(
       int index,
@@ -47,7 +47,7 @@ final class StreamDriver {
     this.tally = tally;
     this.zeroMicros = zeroMicros;
     double payloadBytes = stream.touches().max() * stream.bytes().max();
-    this.mostOutstanding = (long) (OUTSTANDING_BYTES / (BYTES_FOR_EACH_CALLER + payloadBytes));
+    this.callerBytes = (long) (BYTES_FOR_EACH_CALLER + payloadBytes);
   }
 
   int index() {
@@ -66,7 +66,7 @@ final class StreamDriver {
       long sequence = arrival.sequence() + skippedRounds * stream.writers();
       write(sequence, arrival.client(), Math.max(dueMicros, startedMicros));
     } else if (dueMicros >= startedMicros) {
-      start(arrival.sequence(), arrival.client(), dueMicros, tally::ended);
+      start(arrival.sequence(), arrival.client(), dueMicros, this::ended);
     }
   }
 
@@ -83,7 +83,7 @@ final class StreamDriver {
           Runnable again =
               () -> {
                 write(sequence + stream.writers(), client, nowMicros());
-                tally.ended(ended);
+                ended(ended);
               };
           if (ended.outcome() == Outcome.SUCCEEDED) {
             again.run();
@@ -99,10 +99,15 @@ final class StreamDriver {
     int entity = draws.entity(stream.keys(), draws.rank(id), (dueMicros - zeroMicros) / 1e6);
     Call call = new Call(id, stream.op(), draws.conduct(id), entity, client, dueMicros);
     tally.began();
-    if (stream.rate() > 0 && tally.outstanding() > mostOutstanding) {
+    if (tally.hold(callerBytes) > OUTSTANDING_BYTES && stream.rate() > 0) {
       new Caller(shared, call, whenEnded).drop();
     } else {
       starter.start(call, whenEnded);
     }
+  }
+
+  private void ended(Operation operation) {
+    tally.hold(-callerBytes);
+    tally.ended(operation);
   }
 }

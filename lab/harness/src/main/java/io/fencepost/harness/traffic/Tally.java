@@ -11,6 +11,7 @@ import org.HdrHistogram.Recorder;
 /** Running totals, for showing progress. Reports and verdicts come from the history instead. */
 public final class Tally {
   private final AtomicLong outstanding = new AtomicLong();
+  private final AtomicLong heldBytes = new AtomicLong();
   private final LongAdder completed = new LongAdder();
   private final LongAdder failed = new LongAdder();
   private final Recorder waitsMicros = new Recorder(2);
@@ -30,6 +31,11 @@ public final class Tally {
   /** The waits of the operations completed since the last call. */
   public Histogram takeWaitsMicros() {
     return waitsMicros.getIntervalHistogram();
+  }
+
+  /** Adds to what the outstanding operations of all streams may take, and returns the sum. */
+  long hold(long bytes) {
+    return heldBytes.addAndGet(bytes);
   }
 
   void began() {

@@ -4,6 +4,7 @@ package io.fencepost.harness.workload;
  * One stream of a workload. Exactly one of {@code rate}, {@code writers} and {@code burst} is above
  * 0. Times are seconds from the end of the warm-up, so a stream that runs in it starts below 0.
  *
+ * @param only whether its updates ask for just the parts that they write
  * @param leaseMillis 0 for the client's default
  */
 public record TrafficStream(
@@ -16,6 +17,7 @@ public record TrafficStream(
     Range touches,
     Range bytes,
     Range events,
+    boolean only,
     Range thinkMillis,
     int leaseMillis,
     int timeoutMillis,
@@ -68,6 +70,7 @@ public record TrafficStream(
         touches,
         bytes,
         events,
+        only,
         thinkMillis,
         leaseMillis,
         timeoutMillis,

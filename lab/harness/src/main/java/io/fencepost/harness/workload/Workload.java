@@ -107,12 +107,15 @@ public record Workload(
     return kinds;
   }
 
-  /** Whether it says anything about the cluster that only the one who starts that can arrange. */
-  public boolean shapesItsCluster() {
-    return nodes != USUAL_NODES
+  /**
+   * Whether it says anything about the cluster that only the one who starts that can arrange.
+   *
+   * @param givenNodes how many another has started
+   */
+  public boolean shapesItsCluster(int givenNodes) {
+    return (nodes != USUAL_NODES && nodes != givenNodes)
         || stress.nodeCores() > 0
-        || !roundTrips.equals(RoundTrips.NONE)
-        || databases.stream().anyMatch(it -> it.writing() != Writing.PARTS);
+        || !roundTrips.equals(RoundTrips.NONE);
   }
 
   /** Multiplies rates, entities and clients, but keeps every rank that a stream names. */

@@ -36,6 +36,7 @@ final class WorkloadParser {
     "touches",
     "bytes",
     "events",
+    "only",
     "think_ms",
     "lease_ms",
     "timeout_ms",
@@ -231,6 +232,7 @@ final class WorkloadParser {
             op == Op.READ ? Range.ZERO : touches(stream),
             op == Op.READ ? Range.ZERO : stream.wholeRange("bytes", 0, Limits.MAX_PART_BYTES),
             stream.has("events") ? stream.wholeRange("events", 0, MAX_EVENTS) : Range.ZERO,
+            stream.flag("only"),
             stream.has("think_ms") ? stream.range("think_ms", 0, 1000.0 * MAX_SECONDS) : Range.ZERO,
             stream.whole("lease_ms", Limits.MIN_LEASE_MILLIS, Limits.MAX_LEASE_MILLIS, 0),
             stream.whole("timeout_ms", 1, 1000 * MAX_SECONDS, DEFAULT_TIMEOUT_MILLIS),
@@ -256,7 +258,8 @@ final class WorkloadParser {
       stream.forbid("is not for a read", "touches", "bytes", "events");
     }
     if (op != Op.UPDATE) {
-      stream.forbid("is only for an update", "think_ms", "stall", "abandon", "unchanged", "throws");
+      stream.forbid(
+          "is only for an update", "only", "think_ms", "stall", "abandon", "unchanged", "throws");
     }
     return op;
   }

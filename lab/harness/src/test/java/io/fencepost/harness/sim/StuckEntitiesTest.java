@@ -68,6 +68,19 @@ class StuckEntitiesTest {
   }
 
   @Test
+  void aNewLeaderGoesOnCountingHowLongAnUpdateHasFailed() {
+    pharmacy.lockedRows.setVerdictChance(1);
+    lockAndUpdate(1, 3);
+    hospital.replaceLeader();
+    hospital.pass(ofSeconds(4));
+    assertThat(queue().getParked()).isZero();
+
+    hospital.replaceLeader();
+    hospital.pass(ofSeconds(7));
+    assertThat(queue().getParked()).isOne();
+  }
+
+  @Test
   void anOperatorCanGiveUpAnUpdateThatKeepsFailing() {
     lockAndUpdate(1, 1);
     hospital.pass(ofSeconds(20));

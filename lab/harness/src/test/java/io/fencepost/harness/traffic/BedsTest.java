@@ -3,6 +3,7 @@ package io.fencepost.harness.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.harness.workload.Draws;
+import io.fencepost.harness.workload.Share;
 import io.fencepost.harness.workload.Stay;
 import io.fencepost.harness.workload.Workload;
 import io.fencepost.harness.workload.WriteIds;
@@ -12,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BedsTest {
   private static final int PATIENTS = 300;
@@ -31,12 +34,15 @@ class BedsTest {
   private int handOvers;
   private int mothers;
 
-  @Test
-  void anyOrderOfCommitsIsValidAndBedsPassBetweenPatients() {
-    Beds beds = new Beds();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void anyOrderOfCommitsIsValidAndBedsPassBetweenPatients(int machines) {
+    List<Beds> all =
+        IntStream.range(0, machines).mapToObj(n -> new Beds(new Share(n, machines))).toList();
     Random random = new Random(1);
     List<Beds.Move> open = new ArrayList<>();
     for (int call = 0; call < 100_000; call++) {
+      Beds beds = all.get(call % machines);
       int patient = random.nextInt(PATIENTS);
       open.add(beds.plan(DRAWS, WriteIds.of(0, call), patient, rows.get(patient)));
       if (open.size() > 20) {

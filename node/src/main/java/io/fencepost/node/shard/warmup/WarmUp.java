@@ -58,7 +58,7 @@ public final class WarmUp {
     needed.set(false);
   }
 
-  /** Ask only for a replica that keeps up, since this may begin work that would hold it back. */
+  /** Ask only for a replica that should lead, since this may begin seconds of work. */
   public synchronized boolean isReadyFor(long replayedBytes) {
     if (underWay.isDone() && replayedBytes >= BUSY_BYTES && needed.getAndSet(false)) {
       underWay = inBackground(this::runThoroughly);

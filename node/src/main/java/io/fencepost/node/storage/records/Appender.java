@@ -1,58 +1,41 @@
 package io.fencepost.node.storage.records;
 
-import com.google.common.primitives.Longs;
 import io.fencepost.node.storage.records.Rows.Row;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.util.function.BooleanSupplier;
 import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills one segment's file, in small synced steps at the node's {@link Pace}. Rows gather in a
- * buffer of the calling thread, so a task that appends must flush before it ends.
+ * Fills one segment's file, and waits for no disk until it is finished. Rows gather in a buffer of
+ * the calling thread, so a task that appends must flush before it ends.
  */
 final class Appender {
+  private static final int STEP_BYTES = WriteBack.STEP_BYTES;
+
   /** With room for the row that completes a step. */
   private static final ThreadLocal<byte[]> BUFFERS =
-      ThreadLocal.withInitial(() -> new byte[2 * Pace.STEP_BYTES]);
-
-  /**
-   * Urgent work takes so many steps for each sync, one for every 3 ms that the last sync took. On a
-   * disk whose syncs take 50 ms, a thread would otherwise write only 5 MB a second, and every shard
-   * would wait for that (journal/spare-time.md).
-   */
-  private static final int MOST_STEPS_A_SYNC = 16;
-
-  private static final long SYNC_NANOS_A_STEP = 3_000_000;
+      ThreadLocal.withInitial(() -> new byte[2 * STEP_BYTES]);
 
   private static final byte[] NO_BUFFER = {};
 
   final Segment segment;
 
   private final SegmentFiles files;
-  private final Pace pace;
+  private final WriteBack writeBack;
   private final long expectedBytes;
-  private final BooleanSupplier urgent;
   private final Checksum checksum = Checksums.begin();
   private @Nullable FileChannel file;
   private byte[] buffer = NO_BUFFER;
   private int bufferedBytes;
   private int writtenBytes;
-  private int syncedBytes;
-  private long stepsASync = 1;
 
-  /**
-   * @param urgent while it is true, there are no pauses, and a slow disk gets fewer syncs
-   */
-  Appender(
-      Segment segment, SegmentFiles files, Pace pace, long expectedBytes, BooleanSupplier urgent) {
+  Appender(Segment segment, SegmentFiles files, WriteBack writeBack, long expectedBytes) {
     this.segment = segment;
     this.files = files;
-    this.pace = pace;
+    this.writeBack = writeBack;
     this.expectedBytes = Math.min(expectedBytes, Segment.FULL_BYTES);
-    this.urgent = urgent;
   }
 
   /** An empty one takes a row of any size. */
@@ -78,50 +61,48 @@ final class Appender {
     checksum.update(buffer, 0, bufferedBytes);
     for (int done = 0; done < bufferedBytes; ) {
       int left = bufferedBytes - done;
-      int step = left < 2 * Pace.STEP_BYTES ? left : Pace.STEP_BYTES;
+      int step = left < 2 * STEP_BYTES ? left : STEP_BYTES;
       int written = file().write(ByteBuffer.wrap(buffer, done, step), writtenBytes);
       done += written;
       writtenBytes += written;
-      if (writtenBytes - syncedBytes >= stepsASync * Pace.STEP_BYTES) {
-        sync();
-      }
     }
     bufferedBytes = 0;
     buffer = NO_BUFFER;
   }
 
   /** Returns once the file is durable. A segment without rows has none. */
-  void finish() throws IOException {
-    flush();
-    if (writtenBytes > 0) {
-      file().truncate(writtenBytes);
-      sync();
-      segment.finished(writtenBytes, checksum.getValue());
+  void finish(boolean urgent) throws IOException {
+    if (end()) {
+      writeBack.now(segment.file, segment.handOver(), urgent);
     }
   }
 
-  private void sync() throws IOException {
-    boolean isUrgent = urgent.getAsBoolean();
-    if (!isUrgent) {
-      pace.awaitTurn();
+  /** Returns at once. {@link Segment#durable} says when the disk has the file. */
+  void finishLater() throws IOException {
+    if (end()) {
+      segment.durable = writeBack.later(segment.file, segment.handOver());
     }
-    long beganNanos = System.nanoTime();
-    file().force(false);
-    long steps = isUrgent ? (System.nanoTime() - beganNanos) / SYNC_NANOS_A_STEP : 1;
-    stepsASync = Longs.constrainToRange(steps, 1, MOST_STEPS_A_SYNC);
-    syncedBytes = writtenBytes;
+  }
+
+  private boolean end() throws IOException {
+    flush();
+    if (writtenBytes > 0) {
+      file().truncate(writtenBytes);
+      segment.finished(writtenBytes, checksum.getValue());
+    }
+    return writtenBytes > 0;
   }
 
   private FileChannel file() throws IOException {
     if (file == null) {
       file = files.open(segment.file, expectedBytes);
-      segment.readFrom(file);
+      segment.writtenThrough(file);
     }
     return file;
   }
 
   private void makeRoomFor(int length) throws IOException {
-    if (bufferedBytes >= Pace.STEP_BYTES || bufferedBytes + length > buffer.length) {
+    if (bufferedBytes >= STEP_BYTES || bufferedBytes + length > buffer.length) {
       flush();
       buffer = length <= BUFFERS.get().length ? BUFFERS.get() : new byte[length];
     }

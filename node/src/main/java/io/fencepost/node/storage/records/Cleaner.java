@@ -8,7 +8,9 @@ import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -93,7 +95,9 @@ final class Cleaner {
     if (!room.allowsCopying()) {
       return false;
     }
-    List<Candidate> worthIt = worthCleaning(candidates);
+    Set<Candidate> due = new LinkedHashSet<>(worthCleaning(candidates));
+    candidates.stream().filter(it -> it.segment().isCondemned).forEach(due::add);
+    List<Candidate> worthIt = List.copyOf(due);
     List<Segment> sources = new ArrayList<>(Lists.transform(worthIt, Candidate::segment));
     if (sources.isEmpty()) {
       inheritedBytes.compareAndSet(inherited, 0);
@@ -108,12 +112,12 @@ final class Cleaner {
     boolean urgent =
         exceed(candidates, URGENT_SLACK)
             && costBytes(candidates) > inheritedBytes.get() * URGENT_GROWTH;
-    Copy copy = newCopy(liveBytes(worthIt), urgent);
+    Copy copy = newCopy(liveBytes(worthIt));
     for (int next = 0; next < sources.size() && !copy.isFull(); next++) {
       copy.takeFrom(sources.get(next));
     }
     unfinished = copy.isFull() ? Iterables.getLast(copy.sources) : null;
-    finish(copy);
+    finish(copy, urgent);
     return true;
   }
 
@@ -128,20 +132,20 @@ final class Cleaner {
       return false;
     }
     if (pruning.wouldShorten(source)) {
-      Copy copy = newCopy(source.liveBytes.get(), /* urgent= */ false);
+      Copy copy = newCopy(source.liveBytes.get());
       copy.takeFrom(source);
-      finish(copy);
+      finish(copy, /* urgent= */ false);
     }
     return true;
   }
 
-  private Copy newCopy(long expectedBytes, boolean urgent) {
-    Appender out = commons.appender(segments.create(), expectedBytes, () -> urgent);
+  private Copy newCopy(long expectedBytes) {
+    Appender out = commons.appender(segments.create(), expectedBytes);
     return new Copy(out, segments, index, pruning);
   }
 
-  private void finish(Copy copy) throws IOException {
-    copy.writeOut();
+  private void finish(Copy copy, boolean urgent) throws IOException {
+    copy.writeOut(urgent);
     synchronized (this) {
       copy.moveIndex();
       segments.replace(copy.sources, copy.emptied(), copy.segment);

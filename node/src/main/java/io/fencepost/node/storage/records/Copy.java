@@ -73,8 +73,8 @@ final class Copy {
     }
   }
 
-  void writeOut() throws IOException {
-    out.finish();
+  void writeOut(boolean urgent) throws IOException {
+    out.finish(urgent);
   }
 
   /** Once the segment is written out. */

@@ -11,7 +11,7 @@ final class MemtableBudget {
   private final AtomicLong fillingBytes = new AtomicLong();
   private final AtomicLong frozenBytes = new AtomicLong();
 
-  /** A third is for those that are being filled, and the rest for those that wait for the disk. */
+  /** A third is for those that are being filled, and the rest for those that wait for a writer. */
   MemtableBudget(long bytes) {
     this.bytes = bytes;
   }
@@ -46,10 +46,6 @@ final class MemtableBudget {
 
   void written(int memtableBytes) {
     frozenBytes.addAndGet(-memtableBytes);
-  }
-
-  boolean areWritersBehind() {
-    return frozenBytes.get() > bytes / 4;
   }
 
   boolean hasRoom() {

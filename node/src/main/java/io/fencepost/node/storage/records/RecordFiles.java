@@ -12,9 +12,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
@@ -66,7 +66,6 @@ public final class RecordFiles implements AutoCloseable {
   private final AtomicBoolean isSheddingDue = new AtomicBoolean();
   private final AtomicLong frozenBytes = new AtomicLong();
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
-  private final AtomicInteger splitsUnderWay = new AtomicInteger();
 
   /** A split takes effect here at once, and in the index when the writer gets to it. */
   private volatile HashRange range;
@@ -100,7 +99,7 @@ public final class RecordFiles implements AutoCloseable {
     room =
         new Room(() -> freeBytes.getAsLong() / Math.max(FEW_STORES, commons.stores()) * FEW_STORES);
     cleaner = new Cleaner(segments, index, commons, room, this::retire);
-    writer = new RecordWriter(index, segments, reader, commons, this::isUrgent, this::cleanSoon);
+    writer = new RecordWriter(index, segments, reader, commons, this::sealed);
   }
 
   /** Reads a snapshot's files against their checksums, on any thread. */
@@ -134,6 +133,12 @@ public final class RecordFiles implements AutoCloseable {
   public byte @Nullable [] getIfInMemory(byte[] key) {
     Fingerprint fingerprint = Fingerprint.of(key, 0, key.length);
     return KeyHash.contains(range, fingerprint.keyHash()) ? reader.inMemory(fingerprint) : null;
+  }
+
+  /** As {@link io.fencepost.core.port.Storage#recordVersion}. */
+  public long versionOf(byte[] key) {
+    Fingerprint fingerprint = Fingerprint.of(key, 0, key.length);
+    return KeyHash.contains(range, fingerprint.keyHash()) ? reader.versionOf(fingerprint) : 0;
   }
 
   /** As {@link io.fencepost.core.port.Storage#scanRecords}. */
@@ -180,6 +185,25 @@ public final class RecordFiles implements AutoCloseable {
         });
   }
 
+  /** Completes once no row that a change so far has superseded can be copied to a new file. */
+  public CompletableFuture<Void> settle() {
+    return afterAllChanges(() -> true).thenRunAsync(this::checkHealth, cleaning);
+  }
+
+  /** Has the cleaner replace those files, and deletes the spare ones. Any thread may call it. */
+  public void rewrite(Set<Path> files) {
+    commons.files.discard(files);
+    for (Segment segment : segments.all()) {
+      if (files.contains(segment.file)) {
+        segment.isCondemned = true;
+        if (segment.bytes() == 0) {
+          writing.execute(() -> unlessFailed(writer::sealFilling));
+        }
+      }
+    }
+    cleanSoon();
+  }
+
   /** Of all files in use, superseded rows included. */
   public long bytes() {
     return segments.sealed().stream().mapToLong(Segment::bytes).sum();
@@ -215,15 +239,24 @@ public final class RecordFiles implements AutoCloseable {
   /** The same, for a snapshot that does not take the place of the last. */
   public CompletableFuture<List<String>> copy(Path folder) {
     return afterAllChanges(
-        () -> {
-          // A segment is retired only after it has left this list, so its file outlasts the links.
-          List<Segment> sealed = segments.sealed();
-          sealed.forEach(segment -> attempt(segment::checkLength));
-          checkHealth();
-          link(sealed, folder);
-          cleanSoon();
-          return sealed.stream().map(it -> it.file.getFileName().toString()).toList();
-        });
+            () -> {
+              // A segment is retired only after it has left this list, so its file outlasts the
+              // links.
+              List<Segment> sealed = segments.sealed();
+              sealed.forEach(segment -> attempt(segment::checkLength));
+              checkHealth();
+              link(sealed, folder);
+              cleanSoon();
+              return sealed;
+            })
+        .thenCompose(this::namesOnceDurable);
+  }
+
+  private CompletableFuture<List<String>> namesOnceDurable(List<Segment> sealed) {
+    commons.writeBack.hurry();
+    return CompletableFuture.allOf(
+            sealed.stream().map(it -> it.durable).toArray(CompletableFuture[]::new))
+        .thenApply(all -> sealed.stream().map(it -> it.file.getFileName().toString()).toList());
   }
 
   /** Takes up a snapshot's files, in their order, before anything else is written. */
@@ -239,7 +272,6 @@ public final class RecordFiles implements AutoCloseable {
    */
   public CompletableFuture<RecordFiles> split(long at, Path folder) {
     giveUpFrom(at);
-    splitsUnderWay.incrementAndGet();
     return afterAllChanges(() -> found(at, folder));
   }
 
@@ -271,7 +303,6 @@ public final class RecordFiles implements AutoCloseable {
   }
 
   private RecordFiles found(long at, Path folder) {
-    splitsUnderWay.decrementAndGet();
     checkHealth();
     Segments ofChild = new Segments(folder);
     Half upper =
@@ -335,8 +366,18 @@ public final class RecordFiles implements AutoCloseable {
     memtables.dropOldest();
   }
 
-  private boolean isUrgent() {
-    return closing || splitsUnderWay.get() > 0 || commons.memtables.areWritersBehind();
+  private void sealed(Segment segment) {
+    var unused =
+        segment.durable.exceptionally(
+            thrown -> {
+              failure.compareAndSet(
+                  null,
+                  thrown.getCause() instanceof RuntimeException met
+                      ? met
+                      : new IllegalStateException(thrown));
+              return null;
+            });
+    cleanSoon();
   }
 
   /** Never during a load, when rows that are not indexed yet would pass for dead. */

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +28,7 @@ final class RecordWriter {
   private final Segments segments;
   private final RecordReader reader;
   private final RecordCommons commons;
-  private final BooleanSupplier urgent;
-  private final Runnable onSealed;
+  private final Consumer<Segment> onSealed;
   private List<Appended> unindexed = new ArrayList<>();
   private @Nullable Appender filling;
 
@@ -43,13 +42,11 @@ final class RecordWriter {
       Segments segments,
       RecordReader reader,
       RecordCommons commons,
-      BooleanSupplier urgent,
-      Runnable onSealed) {
+      Consumer<Segment> onSealed) {
     this.index = index;
     this.segments = segments;
     this.reader = reader;
     this.commons = commons;
-    this.urgent = urgent;
     this.onSealed = onSealed;
   }
 
@@ -61,18 +58,18 @@ final class RecordWriter {
     flushAndIndex();
   }
 
-  /** Afterwards every row that the index points to is durable. */
+  /** Afterwards every row that the index points to is in a sealed segment. */
   void sealFilling() throws IOException {
     Appender full = filling;
     if (full != null) {
       // First, or the cleaner would take these rows for dead.
       flushAndIndex();
-      full.finish();
+      full.finishLater();
       filling = null;
       expectedBytes = Math.max(lastBytes, full.segment.bytes());
       lastBytes = full.segment.bytes();
       segments.seal(full.segment);
-      onSealed.run();
+      onSealed.accept(full.segment);
     }
   }
 
@@ -153,7 +150,7 @@ final class RecordWriter {
       sealFilling();
     }
     if (filling == null) {
-      filling = commons.appender(segments.create(), expectedBytes, urgent);
+      filling = commons.appender(segments.create(), expectedBytes);
     }
     return filling.append(row);
   }

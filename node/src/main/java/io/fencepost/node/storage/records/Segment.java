@@ -12,6 +12,8 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,14 @@ final class Segment {
   /** The cleaner's own: it has moved every live row that lies before this offset. */
   int cleanedUntil;
 
+  /** The cleaner is to replace it, however much of it is live. */
+  volatile boolean isCondemned;
+
+  /** Of a segment that is finished. It fails if the disk does. */
+  volatile CompletableFuture<Void> durable = CompletableFuture.completedFuture(null);
+
   private volatile @Nullable FileChannel channel;
+  private volatile @Nullable FileChannel writing;
   private volatile int bytes;
   private volatile long checksum = Checksums.UNKNOWN;
 
@@ -68,8 +77,16 @@ final class Segment {
     }
   }
 
-  void readFrom(FileChannel open) {
-    channel = open;
+  void writtenThrough(FileChannel open) throws IOException {
+    writing = open;
+    channel = FileChannel.open(file, READ);
+  }
+
+  /** What it was written through, which a snapshot may need synced even after this has closed. */
+  FileChannel handOver() {
+    FileChannel open = requireNonNull(writing);
+    writing = null;
+    return open;
   }
 
   void finished(int itsBytes, long itsChecksum) {
@@ -98,9 +115,10 @@ final class Segment {
   }
 
   void close() throws IOException {
-    FileChannel open = channel;
-    if (open != null) {
-      open.close();
+    for (FileChannel open : Arrays.asList(channel, writing)) {
+      if (open != null) {
+        open.close();
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fencepost.node.base.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
@@ -84,6 +86,14 @@ final class SegmentFiles {
     trimAfter(LOOK_MILLIS);
   }
 
+  /** Deletes those of the files that are spares. */
+  synchronized void discard(Set<Path> files) {
+    for (Spare spare : spares.stream().filter(it -> files.contains(it.file)).toList()) {
+      spares.remove(spare);
+      orGiveUp(spare, () -> Files.delete(spare.file));
+    }
+  }
+
   /** Afterwards it touches nothing in that store's folder. */
   synchronized void forget(Path folder) {
     spares.removeIf(spare -> spare.file.startsWith(folder));
@@ -121,7 +131,7 @@ final class SegmentFiles {
       orGiveUp(
           spare,
           () -> {
-            if (Files.getAttribute(spare.file, "unix:nlink").equals(1)) {
+            if (!DurableFiles.isShared(spare.file)) {
               spare.isFree = true;
               spare.sinceNanos = nanoClock.getAsLong();
             }

@@ -63,6 +63,7 @@ final class Segments {
     written.checkLength();
     Segment segment = create(written.handle);
     segment.linkTo(written.file, written.checksum());
+    segment.durable = written.durable;
     seal(segment);
   }
 

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +42,33 @@ class PruningTest {
         for (int key = 0; key < KEYS; key++) {
           assertThat(records.get(key(key))).asString(UTF_8).isEqualTo("abc");
           assertThat(loaded.get(key(key))).asString(UTF_8).isEqualTo("abc");
+        }
+      }
+    }
+  }
+
+  @Test
+  void filesThatAreWhollyLiveAreRewrittenOnRequestWhileOthersAreWritten() throws IOException {
+    String large = "a".repeat(20_000);
+    Path live = folder("live");
+    try (RecordFiles records = new RecordFiles(live, Ranges.ALL, Commons.SHARED)) {
+      append(records, 1, large);
+      append(records, 2, "b");
+      records.settle().join();
+      Set<Path> old = Set.copyOf(MoreFiles.listFiles(live));
+      assertThat(old).hasSizeGreaterThan(2);
+
+      records.rewrite(old);
+      append(records, 3, "c");
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> old.stream().noneMatch(Files::exists));
+      Path snapshot = folder("snapshot");
+      List<String> names = records.snapshot(snapshot).join();
+      try (RecordFiles loaded = new RecordFiles(folder("loaded"), Ranges.ALL, Commons.SHARED)) {
+        loaded.load(names.stream().map(snapshot::resolve).toList());
+        for (int key = 0; key < KEYS; key++) {
+          assertThat(records.get(key(key))).asString(UTF_8).isEqualTo(large + "bc");
+          assertThat(loaded.get(key(key))).asString(UTF_8).isEqualTo(large + "bc");
         }
       }
     }

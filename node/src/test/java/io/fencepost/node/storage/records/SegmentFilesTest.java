@@ -52,9 +52,9 @@ class SegmentFilesTest {
 
   private Path write(String name, int bytes) throws IOException {
     Path file = folder.resolve(name);
-    Appender out = new Appender(new Segment(1, file), files, new Pace(), bytes, () -> false);
+    Appender out = new Appender(new Segment(1, file), files, new WriteBack(Runnable::run), bytes);
     out.appendCopy(content(bytes), 0, bytes);
-    out.finish();
+    out.finish(/* urgent= */ false);
     out.segment.close();
     return file;
   }

@@ -70,6 +70,7 @@ final class Attempt {
   private boolean inDoubt;
   private boolean isLean;
   private boolean isIndependent;
+  private Predicate<Write> hasUntiedEvents = write -> false;
   private SideEffects sideEffects = SideEffects.ROW_BY_ROW;
   private Optional<Step> lastCheck = Optional.empty();
   private Optional<WaitWatch> watch = Optional.empty();
@@ -106,8 +107,10 @@ final class Attempt {
 
   /**
    * @param independent whether the operator has declared the department's code so
+   * @param untied whether a write's events are known to be no reason for its order
    */
-  void beLean(boolean independent) {
+  void beLean(boolean independent, Predicate<Write> untied) {
+    hasUntiedEvents = untied;
     isLean = true;
     isIndependent = independent;
   }
@@ -227,8 +230,7 @@ final class Attempt {
     }
     write(succession, rows);
     if (!passed.isEmpty()) {
-      anticipateCommit(rows);
-      lastCheck.ifPresent(check -> Sql.queue(connection, check));
+      anticipateCommit(connection, rows);
       if (!atomicity.hasEndedUnseen(connection)) {
         rows.requireNoneChangedMeanwhile();
       } else if (!showsNoRollback(connection, advanced)) {
@@ -278,7 +280,12 @@ final class Attempt {
 
   /** A table that keeps its history must not see two updates of one row in one transaction. */
   private void write(Succession succession, RowChanges rows) throws SQLException {
-    Sql.Action writing = () -> succession.run(manner == Manner.IN_ANY_ORDER, isIndependent);
+    Sql.Action writing =
+        () ->
+            succession.run(
+                manner == Manner.IN_ANY_ORDER,
+                isIndependent,
+                write -> hasUntiedEvents.test(write) && !atomicity.mayPassThroughSession());
     List<Write> passed = succession.passed();
     if (!mayWriteRowTwice(passed) || manner == Manner.AS_ONE) {
       writing.run();
@@ -327,7 +334,8 @@ final class Attempt {
         : answer.toBuilder().setDataToken(applied.dataToken()).build();
   }
 
-  private void anticipateCommit(RowChanges rows) throws SQLException {
+  private void anticipateCommit(Connection connection, RowChanges rows) throws SQLException {
+    lastCheck.ifPresent(check -> Sql.queue(connection, check));
     boolean isWorkLeft = sideEffects.awaitCommit();
     if (isWorkLeft) {
       if (writes.size() > 1 && manner != Manner.AS_ONE) {
@@ -338,6 +346,7 @@ final class Attempt {
     sideEffects.putSettingsBackIfAllowed();
     if (isWorkLeft) {
       rows.readBackAgain();
+      lastCheck.ifPresent(check -> Sql.queue(connection, check));
     }
     boolean hasLockedAll = writes.stream().noneMatch(it -> it.getKind() == Write.Kind.TOKEN_ONLY);
     sideEffects.requireNoRowsHidden(hasLockedAll ? rows.table().orElse("") : "");

@@ -26,6 +26,7 @@ import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import io.fencepost.targets.jdbc.ties.KeyCatalogue;
 import io.fencepost.targets.jdbc.ties.KnownTies;
 import io.fencepost.targets.jdbc.ties.Ties;
+import io.fencepost.targets.jdbc.ties.TyingFields;
 import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.math.RoundingMode;
 import java.sql.Connection;
@@ -151,7 +152,10 @@ public final class Delivery {
   private final Sieve sieve;
   private final Probes probes;
   private final boolean inOrder;
-  private final Optional<Lanes.Lane> lane;
+  private final Optional<TyingFields> lane;
+
+  /** Those by which its batch was divided. It stops if they prove to be others. */
+  private final Optional<Ties> reliedOn;
 
   /** Null until the first connection. */
   private volatile @Nullable Ties ties;
@@ -190,7 +194,8 @@ public final class Delivery {
       Lanes.Role role) {
     this.shared = shared;
     lane = role.lane();
-    ties = lane.map(Lanes.Lane::ties).orElse(null);
+    reliedOn = role.ties();
+    ties = reliedOn.orElse(null);
     othersPass = role.othersPass();
     this.repeats = repeats;
     this.batch = batch;
@@ -302,7 +307,7 @@ public final class Delivery {
 
   private Optional<Suspects.Turn> furtherTurn(Ties known) {
     if (!precedence.holdsAny()) {
-      return secondTries.next(!known.deferrable().isEmpty());
+      return secondTries.next(shared.ties().deferral().mayHelp(known));
     }
     if (!mayBeOutage || isRehearsing || precedence.isOutOfTurn()) {
       return Optional.empty();
@@ -379,11 +384,11 @@ public final class Delivery {
     List<Write> writes = writesOf(piece);
     Attempt attempt = shared.attempt(writes, repeats, manner(), isRehearsing);
     shared.ties().backstop().check(requireNonNull(ties)).ifPresent(attempt::checkLast);
-    lane.ifPresent(it -> attempt.leaveTied(it.tying()));
+    lane.ifPresent(attempt::leaveTied);
     if (onlySifts) {
       attempt.onlySift(this::isRefusal);
     } else if (piece.size() > 1 && !wasSurprised && shared.lean().isWorthTrying()) {
-      attempt.beLean(shared.ties().isCodeDeclared());
+      attempt.beLean(shared.ties().isCodeDeclared(), shared.ties().untiedEvents(ties));
     }
     if (piece.size() == 1
         && !isRehearsing
@@ -401,7 +406,8 @@ public final class Delivery {
         dialect.waitForLocks(connection, 0);
       }
       withdrawn = answers.withdraw(piece);
-      requireNonNull(ties).defer(connection);
+      boolean areAsOne = manner() == Attempt.Manner.AS_ONE;
+      shared.ties().deferral().begin(connection, requireNonNull(ties), areAsOne);
       List<Answer> given = shared.batchSizer().time(piece.size(), attempt::commit, connection);
       if (isRehearsing) {
         return; // It wrote nothing, and so shows nothing.
@@ -631,7 +637,7 @@ public final class Delivery {
   }
 
   private boolean mayHaveOldTies() {
-    return (batch.get(0).getCouldBeOrdered() || lane.isPresent()) && !hasRenewedTies;
+    return (batch.get(0).getCouldBeOrdered() || reliedOn.isPresent()) && !hasRenewedTies;
   }
 
   private Map<KeyCatalogue.Name, String> unforeseenBy(SQLException failure) {
@@ -685,6 +691,7 @@ public final class Delivery {
     if (shared.ties().noteIfConflict(refusal)) {
       shared.suspects().forget(List.of(write));
       answers.conflicted(place, attempt.tokenBefore(write), wordsOfRejection(refusal));
+      shared.ties().deferral().noteConflict(connection, refusal);
     } else if (!Alterations.mayMend(connection, shared.strategy(), write, refusal)) {
       reject(List.of(place), attempt, wordsOfRejection(refusal));
     } else {
@@ -948,7 +955,8 @@ public final class Delivery {
   }
 
   private boolean hasOtherTies() {
-    return hasRenewedTies && lane.filter(it -> !it.ties().equals(ties)).isPresent();
+    return hasRenewedTies
+        && reliedOn.filter(it -> !it.tieTheSameAs(requireNonNull(ties))).isPresent();
   }
 
   private boolean isLate() {

@@ -10,10 +10,12 @@ import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.ties.Foresight;
+import io.fencepost.targets.jdbc.ties.Foresight.Sight;
 import io.fencepost.targets.jdbc.ties.Ties;
 import io.fencepost.targets.jdbc.ties.TyingFields;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,10 +30,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one batch of a database whose entities are tied together. Most of its updates are tied to
- * nothing all the same. Those go first, in lanes that run side by side, each a {@link Delivery} on
- * a connection of its own. A lane learns from the rows that it has locked which updates are tied,
- * and leaves them. One more delivery then takes what is left, in the order of commits. The untied
- * updates that have only waited for one of their own entity's follow in lanes again.
+ * nothing all the same. Those go in lanes that run side by side, each a {@link Delivery} on a
+ * connection of its own. One more delivery, the ordered pass, takes the others in the order of
+ * commits. The untied updates that have only waited for one of their own entity's follow in lanes
+ * again.
+ *
+ * <p>The pass begins once all that may be tied is known. {@link Foresight} usually tells that of a
+ * short batch at once, and the pass then runs beside the lanes. Otherwise the lanes learn it from
+ * the rows that they have locked, and the pass waits for them.
  *
  * <p>An entity stays in one lane, and a lane is a stretch of the keys' hashes, so that a shard has
  * to keep witnesses of only a few. See journal/lanes.md.
@@ -40,11 +46,22 @@ public final class Lanes {
   /** For fewer, a second transaction costs more than the first one saves. */
   private static final int WRITES_WORTH_LANES = 64;
 
-  /** Any transaction costs about as much as a hundred writes. */
-  private static final int WRITES_OF_A_LANE = 250;
+  /** Any transaction costs the server about as much as forty writes. */
+  private static final int WRITES_OF_A_LANE = 100;
 
   /** Each shard sends such batches, so they run side by side as it is. */
-  private static final int WRITES_OF_A_LANE_OUT_OF_TURN = 700;
+  private static final int WRITES_OF_A_LANE_OUT_OF_TURN = 300;
+
+  /**
+   * Updates that nothing is foreseen about go with the tied ones, if only one in so many is such.
+   */
+  private static final int WRITES_FOR_AN_UNKNOWN = 16;
+
+  /**
+   * In a longer batch the pass gains little by running beside the lanes, and the checks of foreign
+   * keys may have them wait for each other. See journal/tied-beside-lanes.md.
+   */
+  private static final int MOST_WRITES_TO_FORESEE = 4_000;
 
   /** A key's refusal is not among them, since the update may pass in its turn. */
   private static final Set<Verdict> FINAL =
@@ -53,23 +70,29 @@ public final class Lanes {
   /**
    * What a delivery must know of the others that share its batch.
    *
+   * @param ties present if others run beside it. It stops if they prove to be others than these
    * @param lane present if it is one
    * @param othersPass whether those have applied some write
    */
-  public record Role(Optional<Lane> lane, boolean othersPass) {
-    public static final Role ALONE = new Role(Optional.empty(), false);
+  public record Role(Optional<Ties> ties, Optional<TyingFields> lane, boolean othersPass) {
+    public static final Role ALONE = new Role(Optional.empty(), Optional.empty(), false);
   }
 
-  /** A lane stops if the ties prove to be others than these. */
-  record Lane(Ties ties, TyingFields tying) {}
+  private record Lane(Ties ties, TyingFields tying) {}
 
   /** Runs one {@link Delivery}. */
   public interface Deliverer {
     CompletableFuture<List<Answer>> deliver(List<Write> writes, Role role);
+
+    /** Asks {@link Foresight}, unless deliveries had better not wait for each other. */
+    default CompletableFuture<Sight> foresee(List<Write> writes, Ties ties, TyingFields tying) {
+      return completedFuture(Sight.blindTo(writes));
+    }
   }
 
   private final Predicate<Write> isTroubled;
   private final List<Write> batch;
+  private final long[] hashes;
   private final int mostLanes;
   private final Deliverer deliverer;
   private final List<Answer> answers;
@@ -77,7 +100,15 @@ public final class Lanes {
   /** The entities with a write that has failed in a lane, perhaps only after a commit. */
   private final Set<String> tried = new HashSet<>();
 
+  /** The entities with a write that no lane may have. */
+  private final Set<String> hopeless = new HashSet<>();
+
+  /** The places in the lanes, while the ordered pass does not wait for those. */
+  private final BitSet foreseen = new BitSet();
+
+  private int lanesUnderWay;
   private @Nullable Throwable failure;
+  private boolean hasTrouble;
   private boolean hasUnreached;
   private boolean isUntied;
   private int ended;
@@ -87,6 +118,7 @@ public final class Lanes {
     this.isTroubled = isTroubled;
     this.batch = batch;
     this.deliverer = deliverer;
+    hashes = batch.stream().mapToLong(write -> KeyHash.of(write.getEntity())).toArray();
     answers = new ArrayList<>(Collections.nCopies(batch.size(), Answer.getDefaultInstance()));
   }
 
@@ -102,65 +134,113 @@ public final class Lanes {
       return deliverer.deliver(batch, Role.ALONE);
     }
     Lane lane = new Lane(ties, tying.get());
-    return deliverInLanes(hopefulBy(lane.tying()), lane).thenCompose(done -> deliverTheRest(lane));
+    List<Integer> hopeful = hopefulBy(lane.tying());
+    CompletableFuture<Optional<Set<String>>> apart =
+        mostLanes > 1
+                && batch.size() <= MOST_WRITES_TO_FORESEE
+                && !hasTrouble
+                && !batch.get(0).getOutOfTurn()
+            ? foresee(hopeful, lane)
+            : completedFuture(Optional.empty());
+    return apart.thenCompose(
+        entities ->
+            entities.isPresent()
+                ? deliverSideBySide(hopeful, entities.get(), lane)
+                : deliverInLanes(hopeful, mostLanes, lane)
+                    .thenCompose(done -> deliverTheRest(lane)));
   }
 
-  private CompletableFuture<?> deliverInLanes(List<Integer> all, Lane lane) {
-    List<CompletableFuture<?>> lanes = new ArrayList<>();
-    for (List<Integer> places : divide(all)) {
-      List<Write> writes = writesAt(places);
-      writes.set(
-          0,
-          writes.get(0).toBuilder()
-              .clearCommittedUs()
-              .clearCouldBeOrdered()
-              .clearOutOfTurn()
-              .build());
-      lanes.add(
-          deliverer
-              .deliver(writes, new Role(Optional.of(lane), /* othersPass= */ false))
-              .handle((given, thrown) -> endLane(places, given, thrown)));
+  /** The entities that no lane may have. Empty if the lanes had better find out for themselves. */
+  private CompletableFuture<Optional<Set<String>>> foresee(List<Integer> hopeful, Lane lane) {
+    List<CompletableFuture<Sight>> sights = new ArrayList<>();
+    for (List<Integer> places : Stretches.of(hashes, hopeful, mostLanes, WRITES_OF_A_LANE)) {
+      sights.add(deliverer.foresee(Lists.transform(places, batch::get), lane.ties(), lane.tying()));
     }
-    return CompletableFuture.allOf(lanes.toArray(CompletableFuture[]::new));
+    return allOf(sights)
+        .handle(
+            (done, unreadable) -> {
+              List<Sight> all =
+                  unreadable == null ? Lists.transform(sights, CompletableFuture::join) : List.of();
+              int unknown = all.stream().mapToInt(Sight::unknownWrites).sum();
+              Set<String> apart = new HashSet<>(hopeless);
+              all.forEach(sight -> apart.addAll(sight.apart()));
+              return Optional.of(apart)
+                  .filter(
+                      it -> !all.isEmpty() && unknown * WRITES_FOR_AN_UNKNOWN <= hopeful.size());
+            });
+  }
+
+  private synchronized CompletableFuture<List<Answer>> deliverSideBySide(
+      List<Integer> hopeful, Set<String> apart, Lane lane) {
+    List<Integer> untied =
+        hopeful.stream().filter(place -> !apart.contains(batch.get(place).getEntity())).toList();
+    untied.forEach(foreseen::set);
+    // The pass cannot be divided, so it begins first.
+    CompletableFuture<List<Answer>> pass = deliverTheRest(lane);
+    CompletableFuture<?> lanes = deliverInLanes(untied, mostLanes - 1, lane);
+    return allOf(List.of(pass, lanes)).thenCompose(done -> deliverLeftovers(pass.join(), lane));
+  }
+
+  /**
+   * A lane that ran beside the pass may have met a lock or a changed row, which it cannot judge.
+   */
+  private synchronized CompletableFuture<List<Answer>> deliverLeftovers(
+      List<Answer> ofPass, Lane lane) {
+    if (foreseen.isEmpty()) {
+      return completedFuture(ofPass);
+    }
+    boolean areAllJudged = foreseen.stream().allMatch(place -> hasVerdict(answers.get(place)));
+    foreseen.clear();
+    return areAllJudged ? completedFuture(answers()) : deliverTheRest(lane);
+  }
+
+  private synchronized CompletableFuture<?> deliverInLanes(List<Integer> all, int most, Lane lane) {
+    int least = batch.get(0).getOutOfTurn() ? WRITES_OF_A_LANE_OUT_OF_TURN : WRITES_OF_A_LANE;
+    List<List<Integer>> lanes = Stretches.of(hashes, all, most - lanesUnderWay, least);
+    lanesUnderWay += lanes.size();
+    return allOf(lanes.stream().map(places -> deliverInLane(places, lane)).toList());
+  }
+
+  private CompletableFuture<Boolean> deliverInLane(List<Integer> places, Lane lane) {
+    List<Write> writes = writesAt(places);
+    writes.set(
+        0,
+        writes.get(0).toBuilder()
+            .clearCommittedUs()
+            .clearCouldBeOrdered()
+            .clearOutOfTurn()
+            .build());
+    Role role = new Role(Optional.of(lane.ties()), Optional.of(lane.tying()), false);
+    return deliverer
+        .deliver(writes, role)
+        .handle((given, thrown) -> endLane(places, given, thrown));
+  }
+
+  private static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
   }
 
   /** The writes that may prove to be untied, with all of their entities' earlier ones. */
   private List<Integer> hopefulBy(TyingFields tying) {
-    Set<String> left = new HashSet<>();
+    // Out of turn, a lane is the cheapest way to tell such a write from a repeat.
+    boolean isInOrder = !batch.get(0).getOutOfTurn();
     List<Integer> places = new ArrayList<>();
     for (int place = 0; place < batch.size(); place++) {
       Write write = batch.get(place);
-      if (write.getOnlyRehearsed() || tying.tiesWhateverTheRow(write) || isTroubled.test(write)) {
-        left.add(write.getEntity());
-      } else if (!left.contains(write.getEntity())) {
+      boolean isTrouble = write.getOnlyRehearsed() || isTroubled.test(write);
+      hasTrouble |= isTrouble;
+      if (isTrouble || tying.tiesWhateverTheRow(write) || isInOrder && tying.addsTyingRow(write)) {
+        hopeless.add(write.getEntity());
+      } else if (!hopeless.contains(write.getEntity())) {
         places.add(place);
       }
     }
     return places;
   }
 
-  /** Into lanes of about the same length, each in the batch's order. */
-  private List<List<Integer>> divide(List<Integer> places) {
-    int least = batch.get(0).getOutOfTurn() ? WRITES_OF_A_LANE_OUT_OF_TURN : WRITES_OF_A_LANE;
-    int count = Math.max(1, Math.min(mostLanes, places.size() / least));
-    long[] hashes =
-        places.stream().mapToLong(it -> KeyHash.of(batch.get(it).getEntity())).toArray();
-    long[] sorted = hashes.clone();
-    Arrays.sort(sorted);
-    long[] bounds =
-        IntStream.range(1, count).mapToLong(lane -> sorted[lane * sorted.length / count]).toArray();
-    List<List<Integer>> lanes = new ArrayList<>();
-    IntStream.range(0, count).forEach(lane -> lanes.add(new ArrayList<>()));
-    for (int i = 0; i < hashes.length; i++) {
-      int found = Arrays.binarySearch(bounds, hashes[i]);
-      lanes.get(found < 0 ? -found - 1 : found + 1).add(places.get(i));
-    }
-    lanes.removeIf(List::isEmpty);
-    return lanes;
-  }
-
   private synchronized boolean endLane(
       List<Integer> places, @Nullable List<Answer> given, @Nullable Throwable thrown) {
+    lanesUnderWay--;
     if (given == null) {
       failure = thrown;
       places.forEach(place -> answers.set(place, failed(thrown)));
@@ -198,7 +278,7 @@ public final class Lanes {
   private synchronized CompletableFuture<List<Answer>> deliverTheRest(Lane lane) {
     List<Integer> rest =
         IntStream.range(0, batch.size())
-            .filter(it -> !hasVerdict(answers.get(it)))
+            .filter(it -> !foreseen.get(it) && !hasVerdict(answers.get(it)))
             .boxed()
             .toList();
     boolean hasAny = rest.size() < batch.size();
@@ -216,15 +296,17 @@ public final class Lanes {
     List<Integer> followers = followersAmong(rest, lane.tying());
     Set<Integer> later = Set.copyOf(followers);
     List<Integer> inOrder = rest.stream().filter(place -> !later.contains(place)).toList();
+    Optional<Ties> reliedOn = Optional.of(lane.ties()).filter(it -> !foreseen.isEmpty());
     CompletableFuture<List<Answer>> pass =
-        deliverer.deliver(writesAt(inOrder), new Role(Optional.empty(), othersPass));
+        deliverer.deliver(writesAt(inOrder), new Role(reliedOn, Optional.empty(), othersPass));
     if (!hasAny && followers.isEmpty() && tried.isEmpty()) {
       return pass;
     }
     return (hasAny
             ? pass.exceptionally(thrown -> Collections.nCopies(inOrder.size(), failed(thrown)))
             : pass)
-        .thenCompose(given -> deliverInLanes(endInOrder(inOrder, given, followers), lane))
+        .thenCompose(
+            given -> deliverInLanes(endInOrder(inOrder, given, followers), mostLanes, lane))
         .thenApply(done -> answers());
   }
 
@@ -273,6 +355,9 @@ public final class Lanes {
       // A courier heeds no verdict beside a wish for order. Its next batch is told.
       Answer answer = given.get(i).toBuilder().clearNeedsOrder().clearUntied().build();
       settle(places.get(i), answer, number);
+      if (!hasVerdict(answer) && !(answer.getWaits() && answer.getMessage().isEmpty())) {
+        tried.add(batch.get(places.get(i)).getEntity());
+      }
       if (answer.getVerdict() != Verdict.APPLIED && answer.getVerdict() != Verdict.STALE) {
         inTheWay.putIfAbsent(batch.get(places.get(i)).getEntity(), answer);
       }

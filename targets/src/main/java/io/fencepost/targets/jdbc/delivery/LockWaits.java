@@ -45,7 +45,7 @@ public final class LockWaits {
     this.dialect = dialect;
   }
 
-  boolean shouldWait() {
+  public boolean shouldWait() {
     return !hasCommittedSince || System.nanoTime() - timedOutNanos >= NO_WAITING_NANOS;
   }
 

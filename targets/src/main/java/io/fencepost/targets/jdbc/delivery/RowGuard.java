@@ -153,6 +153,11 @@ public final class RowGuard implements RowChanges {
   }
 
   @Override
+  public boolean hasChildTables() {
+    return rows.hasChildTables();
+  }
+
+  @Override
   public long rowsWritten() {
     return rows.rowsWritten();
   }
@@ -167,6 +172,8 @@ public final class RowGuard implements RowChanges {
         earlier.add(before);
       } else if (read.contains(write.getEntity()) && !mayGoUnread(write)) {
         entities.add(write.getEntity());
+      } else {
+        rows.doubt(write.getEntity());
       }
     }
     if (!earlier.isEmpty()) {
@@ -187,6 +194,13 @@ public final class RowGuard implements RowChanges {
   @Override
   public void readBackAgain() throws SQLException {
     rows.readBackAgain();
+  }
+
+  @Override
+  public Optional<Applied> foresee(Write write) {
+    return isPlain(write)
+        ? rows.foresee(write).map(row -> new Applied(write.getToken(), write.getToken(), row, 0))
+        : Optional.empty();
   }
 
   @Override

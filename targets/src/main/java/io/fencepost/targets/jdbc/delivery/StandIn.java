@@ -48,6 +48,8 @@ record StandIn(Delivery.Shared shared, RepeatGuard repeats) {
             .setEntity(row.getEntity())
             .setPrevious(row.getToken())
             .setToken(row.getToken() + 1)
+            .setAuthor(failing.get(0).getAuthor())
+            .setTimeMs(failing.get(0).getTimeMs())
             .setValue(row.getValue())
             .build();
     shared

@@ -16,8 +16,10 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -32,6 +34,9 @@ import java.util.function.Predicate;
  * leaves most of the reading to its end.
  */
 final class Succession {
+  /** Asking about a table's triggers takes as long as reading so many rows one by one. */
+  private static final int READS_WORTH_A_QUESTION = 16;
+
   private final Connection connection;
   private final LockedTokens tokens;
   private final RowChanges rows;
@@ -49,6 +54,8 @@ final class Succession {
   private Predicate<String> isJustRead = entity -> true;
 
   private boolean putsOffReading;
+  private boolean takesRowsAsGiven;
+  private boolean foresees;
 
   Succession(
       Connection connection,
@@ -86,14 +93,17 @@ final class Succession {
   /**
    * @param inAnyOrder whether the writes of different entities may change places
    * @param isIndependent whether the operator has said so of the department's code too
+   * @param eventsMayWait whether a write's events may follow other entities' later parts
    */
-  void run(boolean inAnyOrder, boolean isIndependent) throws SQLException {
+  void run(boolean inAnyOrder, boolean isIndependent, Predicate<Write> eventsMayWait)
+      throws SQLException {
     if (judged.isEmpty()) {
       return;
     }
     sideEffects.begin();
     boolean isLean = Lean.of(connection).isOn();
     boolean tokensMayGoAhead = isLean && isIndependent && !sideEffects.mayCommit();
+    foresees = isLean && !sideEffects.mayCommit();
     if (tokensMayGoAhead && inAnyOrder) {
       tokens.makeFirstRows(connection, passed());
       runLean(this::runIndependently);
@@ -107,15 +117,29 @@ final class Succession {
             .orElse(() -> false);
     tokens.makeFirstRows(connection, passed());
     if (tokensMayGoAhead && !tokens.areWithValues() && !passed().isEmpty()) {
-      tokens.advance(connection, Rounds.of(passed()).get(0));
+      advance(Rounds.of(passed()).get(0));
     }
     boolean shares = mayShare.get();
     Sql.Action all = shares ? () -> runSharing(stretches) : () -> runSingly(judged);
-    if (isLean && !(shares && judged.stream().allMatch(this::isSharable))) {
+    if (tokensMayGoAhead
+        && rows.table().isPresent()
+        && !sideEffects.maySetSettings()
+        && sideEffects.allowSharingIfIndependent(/* withEvents= */ true)) {
+      runLean(() -> runWithEventsBehind(eventsMayWait));
+    } else if (isLean && !(shares && judged.stream().allMatch(this::isSharable))) {
+      askAboutTriggers();
       runLean(all);
     } else {
       all.run();
     }
+  }
+
+  private void askAboutTriggers() throws SQLException {
+    takesRowsAsGiven =
+        rows.table().isPresent()
+            && withData.stream().filter(it -> it.getEventsCount() > 0).count()
+                >= READS_WORTH_A_QUESTION
+            && sideEffects.takesRowsAsGiven(rows.table().get());
   }
 
   private void runLean(Sql.Action all) throws SQLException {
@@ -144,20 +168,58 @@ final class Succession {
                 && sideEffects.allowSharingIfIndependent(hasEvents);
         (mayShare && !isDeletion(write) ? together : singly).add(write);
       }
-      tokens.advance(connection, passedAmong(round));
+      advance(passedAmong(round));
       if (!together.isEmpty()) {
         requireUnchanged(together);
         write(together);
         sideEffects.requireSettingsKept();
-        for (Write write : passedAmong(together)) {
-          if (write.getEventsCount() > 0) {
-            runEvents(List.of(write), any -> true);
-            sideEffects.putSettingsBack();
-          }
-        }
+        runEventsOfAll(passedAmong(together));
       }
       runSingly(singly);
     }
+  }
+
+  /** The parts keep their order. The events that may wait do, until their entity comes again. */
+  private void runWithEventsBehind(Predicate<Write> eventsMayWait) throws SQLException {
+    Map<String, Write> behind = new LinkedHashMap<>();
+    for (Write write : judged) {
+      Write earlier = behind.remove(write.getEntity());
+      if (earlier != null) {
+        runEventsOfAll(List.of(earlier));
+      }
+      if (refused.contains(write) || isDeletion(write) || !eventsMayWait.test(write)) {
+        runSingly(List.of(write));
+      } else {
+        requireUnchanged(List.of(write));
+        advance(List.of(write));
+        write(List.of(write));
+        behind.put(write.getEntity(), write);
+      }
+    }
+    runEventsOfAll(List.copyOf(behind.values()));
+  }
+
+  /** Of different entities, whose code is independent. */
+  private void runEventsOfAll(List<Write> passing) throws SQLException {
+    List<Write> due = passing.stream().filter(it -> it.getEventsCount() > 0).toList();
+    if (sideEffects.maySetSettings()) {
+      for (Write write : due) {
+        runEvents(List.of(write), any -> true);
+        sideEffects.putSettingsBack();
+      }
+    } else if (!due.isEmpty()) {
+      readBackBeforeEvents();
+      events.runTogether(connection, due);
+      isJustRead = entity -> false;
+    }
+  }
+
+  /** What will probably be noted goes with the token, which spares the fence a second write. */
+  private void advance(List<Write> passing) throws SQLException {
+    tokens.advance(
+        connection,
+        passing,
+        write -> foresees && withData.contains(write) ? rows.foresee(write) : Optional.empty());
   }
 
   private void runSharing(List<List<Write>> stretches) throws SQLException {
@@ -232,7 +294,7 @@ final class Succession {
   private void runTogether(List<Write> writes) throws SQLException {
     requireUnchanged(writes);
     List<Write> passing = passedAmong(writes);
-    tokens.advance(connection, passing);
+    advance(passing);
     runEvents(passing, Succession::isDeletion);
     write(writes);
     runEvents(passing, write -> !isDeletion(write));
@@ -258,9 +320,18 @@ final class Succession {
   private void runEvents(List<Write> passing, Predicate<Write> isDue) throws SQLException {
     for (Write write : passing) {
       if (write.getEventsCount() > 0 && isDue.test(write)) {
+        readBackBeforeEvents();
         events.run(connection, write);
         isJustRead = entity -> false;
       }
+    }
+  }
+
+  /** An event could undo what a trigger has done to a part, and so hide that from a later read. */
+  private void readBackBeforeEvents() throws SQLException {
+    boolean mayHide = !sideEffects.countsWrites() && !takesRowsAsGiven;
+    if (putsOffReading && (mayHide || rows.hasChildTables())) {
+      rows.readBackTheRest();
     }
   }
 

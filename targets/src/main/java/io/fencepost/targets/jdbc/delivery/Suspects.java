@@ -7,7 +7,6 @@ import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,12 +67,18 @@ public final class Suspects {
   /**
    * Groups take their turns by rank.
    *
+   * @param size how many entities it was made with
    * @param commits how many the database had taken when the group failed
    * @param words how it failed
    * @param alone null unless it was a single write that failed
    */
   private record Group(
-      long rank, long restsUntilNanos, long commits, String words, @Nullable Alone alone) {
+      long rank,
+      int size,
+      long restsUntilNanos,
+      long commits,
+      String words,
+      @Nullable Alone alone) {
     boolean isProven() {
       return alone != null && alone.isProven;
     }
@@ -113,7 +118,7 @@ public final class Suspects {
     Map<Long, List<Integer>> resting = new TreeMap<>();
     Set<String> answered = new HashSet<>();
     long nowNanos = System.nanoTime();
-    Group trusted = new Group(0, nowNanos, 0, "", null);
+    Group trusted = new Group(0, Integer.MAX_VALUE, nowNanos, 0, "", null);
     for (int i = 0; i < writes.size(); i++) {
       Group group = groups.getOrDefault(writes.get(i).getEntity(), trusted);
       boolean rests = group.restsUntilNanos - nowNanos > 0;
@@ -124,19 +129,47 @@ public final class Suspects {
         knownToFail.accept(i, group.words);
       }
     }
-    List<Turn> turns = new ArrayList<>();
-    (ready.isEmpty() ? resting : ready)
-        .forEach(
-            (rank, places) -> {
-              for (List<Integer> some : inOrder ? runsOf(places) : List.of(places)) {
-                boolean oneByOne = rank > 0 && isOneEntity(writes, some);
-                turns.add(new Turn(some, rank > 0, oneByOne ? Split.ONE_BY_ONE : Split.AS_NEEDED));
-              }
-            });
+    Map<Long, List<Integer>> due = ready.isEmpty() ? resting : ready;
     if (inOrder) {
-      turns.sort(Comparator.comparing(turn -> turn.places.get(0)));
+      return turnsInOrder(writes, due.values().stream().flatMap(List::stream).sorted().toList());
+    }
+    List<Turn> turns = new ArrayList<>();
+    due.forEach((rank, places) -> turns.add(turnOf(writes, places, rank > 0)));
+    return turns;
+  }
+
+  /**
+   * Groups that failed side by side are interleaved in the order. So a turn may mix them, but has
+   * no more entities than the smallest, and the next failure still makes smaller ones.
+   */
+  private List<Turn> turnsInOrder(List<Write> writes, List<Integer> places) {
+    List<Turn> turns = new ArrayList<>();
+    Set<String> met = new HashSet<>();
+    int most = Integer.MAX_VALUE;
+    int from = 0;
+    for (int i = 0; i < places.size(); i++) {
+      String entity = writes.get(places.get(i)).getEntity();
+      Group group = groups.get(entity);
+      int allowed = group == null ? Integer.MAX_VALUE : group.size;
+      met.add(entity);
+      if (i > 0
+          && (met.size() > Math.min(most, allowed) || places.get(i) > places.get(i - 1) + 1)) {
+        turns.add(turnOf(writes, places.subList(from, i), most < Integer.MAX_VALUE));
+        met = new HashSet<>(Set.of(entity));
+        most = Integer.MAX_VALUE;
+        from = i;
+      }
+      most = Math.min(most, allowed);
+    }
+    if (!places.isEmpty()) {
+      turns.add(turnOf(writes, places.subList(from, places.size()), most < Integer.MAX_VALUE));
     }
     return turns;
+  }
+
+  private static Turn turnOf(List<Write> writes, List<Integer> places, boolean isSuspect) {
+    boolean oneByOne = isSuspect && isOneEntity(writes, places);
+    return new Turn(places, isSuspect, oneByOne ? Split.ONE_BY_ONE : Split.AS_NEEDED);
   }
 
   synchronized boolean isSuspect(Write write) {
@@ -195,7 +228,7 @@ public final class Suspects {
     int size = IntMath.divide(entities.size(), GROUPS_FROM_ONE, RoundingMode.UP);
     // Backwards, since what keeps failing gathers at the front of a batch.
     for (List<String> some : Lists.partition(Lists.reverse(entities), size)) {
-      Group group = new Group(++lastRank, restsUntilNanos, commits, words, alone);
+      Group group = new Group(++lastRank, some.size(), restsUntilNanos, commits, words, alone);
       for (String entity : some) {
         groups.remove(entity);
         groups.put(entity, group);
@@ -261,18 +294,6 @@ public final class Suspects {
         last.isProven && (othersPassed || words.equals(before.words))
             || othersPassed && (!inOrder || besideOthersNanos >= lastingNanos);
     return new Alone(last.token, last.sinceNanos, nowNanos, besideOthersNanos, isProven);
-  }
-
-  private static List<List<Integer>> runsOf(List<Integer> places) {
-    List<List<Integer>> runs = new ArrayList<>();
-    int from = 0;
-    for (int i = 1; i <= places.size(); i++) {
-      if (i == places.size() || places.get(i) != places.get(i - 1) + 1) {
-        runs.add(places.subList(from, i));
-        from = i;
-      }
-    }
-    return runs;
   }
 
   private static boolean isOneEntity(List<Write> writes, List<Integer> places) {

@@ -3,19 +3,23 @@ package io.fencepost.targets.jdbc.mariadb;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import io.fencepost.protocol.Limits;
 import io.fencepost.targets.jdbc.Atomicity;
 import io.fencepost.targets.jdbc.Dialect;
 import io.fencepost.targets.jdbc.FailureKind;
 import io.fencepost.targets.jdbc.FenceTable;
 import io.fencepost.targets.jdbc.Handover;
+import io.fencepost.targets.jdbc.HistoryTable;
 import io.fencepost.targets.jdbc.Inspector;
 import io.fencepost.targets.jdbc.KeySlots;
 import io.fencepost.targets.jdbc.Layout;
 import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.NamedStatement;
 import io.fencepost.targets.jdbc.Names;
+import io.fencepost.targets.jdbc.SharedInserts;
 import io.fencepost.targets.jdbc.StampTable;
 import io.fencepost.targets.jdbc.TableSql;
+import io.fencepost.targets.jdbc.children.ChildSql;
 import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import io.fencepost.targets.jdbc.session.DriverSockets;
 import io.fencepost.targets.jdbc.session.Session;
@@ -244,7 +248,8 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   @Override
-  public void runEach(Connection connection, String sql, List<List<JsonNode>> runs)
+  public void runEach(
+      Connection connection, String sql, List<List<JsonNode>> runs, boolean mayShare)
       throws SQLException {
     if (runs.isEmpty()) {
       return;
@@ -255,6 +260,7 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
         Suppliers.memoize(
             () -> new Destinations(sql, NamedStatement.outline(this, sql)).storedWhole());
 
+    List<SharedInserts.Run<@Nullable Object>> all = new ArrayList<>();
     for (List<JsonNode> run : runs) {
       List<@Nullable Object> arguments = new ArrayList<>();
       for (JsonNode value : run) {
@@ -262,9 +268,14 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
         boolean asNumber = isBeyondLong(value) && !keepsSpelling;
         arguments.add(asNumber ? numberOf(value) : bound(value));
       }
-      String sent = forms.sqlFor(run);
+      all.add(new SharedInserts.Run<>(forms.sqlFor(run), arguments, 1));
+    }
+    for (SharedInserts.Run<@Nullable Object> run : mayShare ? SharedInserts.of(this, all) : all) {
+      String sent = run.sql();
       Step step =
-          Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it));
+          Step.of(sent, run.parameters())
+              .asDepartments()
+              .failingAs(it -> withoutSplicedData(sql, it));
       if (Lean.of(connection).isOn()) {
         Sql.queue(connection, MariaDbWarnings.expectingNone(connection, step));
       } else {
@@ -301,11 +312,32 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   @Override
+  public ChildSql childRows(
+      Connection connection, Layout layout, Sql.Reply<ResultSetMetaData> columns)
+      throws SQLException {
+    return new MariaDbChildRows(new MariaDbRows(connection, layout, "", columns), layout);
+  }
+
+  @Override
   public String defineDeleted(Layout layout) {
     return """
         CREATE TABLE IF NOT EXISTS %1$s (PRIMARY KEY (%2$s)) ENGINE = InnoDB
         SELECT %2$s FROM %3$s WHERE 1 = 0"""
         .formatted(layout.deleted(), layout.key(), layout.table());
+  }
+
+  @Override
+  public String defineHistory() {
+    return """
+        CREATE TABLE IF NOT EXISTS %s (entity VARBINARY(%s), token BIGINT, time DATETIME(6),
+        caller TEXT, actor TEXT, parts LONGTEXT NOT NULL, events LONGTEXT NOT NULL, PRIMARY KEY (entity, token))
+        ENGINE = InnoDB CHARACTER SET utf8mb4 COLLATE utf8mb4_bin"""
+        .formatted(HistoryTable.NAME, Limits.MAX_KEY_BYTES);
+  }
+
+  @Override
+  public String utcTextOf(String column) {
+    return "DATE_FORMAT(" + column + ", '%Y-%m-%dT%H:%i:%s.%fZ')";
   }
 
   @Override

@@ -93,6 +93,7 @@ final class MariaDbAtomicity implements Atomicity {
   @Override
   public void requireBeforeWriting(Connection connection) throws SQLException {
     Sql.queue(connection, MariaDb.REQUIRE_WRITABLE);
+    MariaDbCatalogue.askForSchema(connection);
     List<Update> doubted = List.copyOf(interrupted);
     if (mayBeOutdated(connection) || !doubted.isEmpty()) {
       bill.forget();

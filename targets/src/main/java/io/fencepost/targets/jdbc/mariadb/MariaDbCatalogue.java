@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Step;
 import io.fencepost.targets.jdbc.session.Transactions;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -43,6 +44,15 @@ final class MariaDbCatalogue {
   private static final Pattern CALLED =
       Pattern.compile(
           "(?:(?<schema>'++|[\\w$]++)\\s*+\\.\\s*+)?(?<name>'++|[\\w$]++)\\s*+\\(",
+          Pattern.UNICODE_CHARACTER_CLASS);
+
+  /**
+   * The end of what {@link #CALLED} finds, if that is a table, a keyword or a common function of
+   * the server's. Each question about a routine makes a temporary table on the disk.
+   */
+  private static final Pattern NO_ROUTINE =
+      Pattern.compile(
+          "(?i)(?:\\bINSERT\\s+INTO\\s+[\\w$.']+\\s*|(?<![\\w$.]|\\.\\s)(?:(?:VALUES|IN|IF|AND|OR|NOT|WHERE|CONCAT|COALESCE|IFNULL|NULLIF)\\s*|CAST|SUBSTR|SUBSTRING|NOW))\\($",
           Pattern.UNICODE_CHARACTER_CLASS);
 
   /**
@@ -98,11 +108,23 @@ final class MariaDbCatalogue {
   private MariaDbCatalogue() {}
 
   static Entry statement(Connection connection, String sql) throws SQLException {
-    String query = "SELECT DATABASE()";
-    String schema =
-        Transactions.of(connection)
-            .once(MariaDbCatalogue.class, String.class, () -> Sql.text(connection, query));
-    return new Entry(schema, "", sql);
+    StringBuilder schema = askForSchema(connection);
+    if (schema.isEmpty()) {
+      Sql.flush(connection);
+    }
+    return new Entry(schema.toString(), "", sql);
+  }
+
+  /** The answer comes with the next round trip. */
+  static StringBuilder askForSchema(Connection connection) throws SQLException {
+    Sql.Reply<StringBuilder> asking =
+        () -> {
+          StringBuilder schema = new StringBuilder();
+          Step.RowVisitor keep = row -> schema.append(Objects.toString(row.getString(1), ""));
+          Sql.queue(connection, Step.of("SELECT DATABASE()").eachRow(keep));
+          return schema;
+        };
+    return Transactions.of(connection).once(MariaDbCatalogue.class, StringBuilder.class, asking);
   }
 
   static List<Entry> statements(Connection connection, List<String> texts) throws SQLException {
@@ -113,19 +135,44 @@ final class MariaDbCatalogue {
     return entries;
   }
 
-  /** Takes quoted names. It gives a row if that column is the first of the table's primary key. */
-  static Sql.Reply<List<Boolean>> leadsPrimaryKey(
-      Connection connection, String table, String column) {
+  /**
+   * Takes quoted names. It gives the indexes that begin with that column, the unique ones first.
+   */
+  static Sql.Reply<List<String>> indexesLedBy(Connection connection, String table, String column) {
     String query =
         """
-        SELECT 1 FROM information_schema.statistics
+        SELECT index_name FROM information_schema.statistics
         WHERE table_schema = IF(? = '', DATABASE(), ?) AND table_name = ?
-          AND index_name = 'PRIMARY' AND seq_in_index = 1 AND column_name = ? AND sub_part IS NULL""";
-    List<String> names = Splitter.on('.').splitToList(table.replace("`", ""));
+          AND seq_in_index = 1 AND column_name = ? AND sub_part IS NULL AND index_type = 'BTREE'
+        ORDER BY non_unique, index_name <> 'PRIMARY'""";
+    List<String> parameters = new ArrayList<>(schemaTwiceAndName(table));
+    parameters.add(column.replace("`", ""));
+    return Sql.queryLater(connection, query, parameters, row -> row.getString(1));
+  }
+
+  /**
+   * Takes a quoted name. It is false for a view, and on MySQL, which may hide a trigger. Nobody can
+   * add one to a table that the transaction has used.
+   */
+  static boolean lacksTriggersBefore(Connection connection, String table) throws SQLException {
+    String query =
+        """
+        SELECT 1 FROM information_schema.tables
+        WHERE table_schema = IF(? = '', DATABASE(), ?) AND table_name = ?
+          AND table_type = 'BASE TABLE' AND VERSION() LIKE '%MariaDB%'
+          AND NOT EXISTS (SELECT 1 FROM information_schema.triggers
+            WHERE event_object_schema = IF(? = '', DATABASE(), ?) AND event_object_table = ?
+              AND action_timing = 'BEFORE')""";
+    List<String> parameters = new ArrayList<>(schemaTwiceAndName(table));
+    parameters.addAll(schemaTwiceAndName(table));
+    return !Sql.query(connection, query, parameters, row -> true).isEmpty();
+  }
+
+  /** The schema is empty for the session's own. */
+  private static List<String> schemaTwiceAndName(String quotedTable) {
+    List<String> names = Splitter.on('.').splitToList(quotedTable.replace("`", ""));
     String schema = names.size() > 1 ? names.get(0) : "";
-    List<String> parameters =
-        List.of(schema, schema, Iterables.getLast(names), column.replace("`", ""));
-    return Sql.queryLater(connection, query, parameters, row -> true);
+    return List.of(schema, schema, Iterables.getLast(names));
   }
 
   static List<Entry> tablesWithoutTransactions(Connection connection) throws SQLException {
@@ -218,7 +265,9 @@ final class MariaDbCatalogue {
     for (Matcher call = CALLED.matcher(outline); call.find(); ) {
       String schema = MariaDbInspector.nameIn(statement.text, call, "schema");
       String name = MariaDbInspector.nameIn(statement.text, call, "name");
-      called.add(List.of(schema.isEmpty() ? statement.schema : schema, name));
+      if (!NO_ROUTINE.matcher(outline).region(0, call.end()).find()) {
+        called.add(List.of(schema.isEmpty() ? statement.schema : schema, name));
+      }
     }
     String columns = COLUMNS + " AND LOCATE(LOWER(CONVERT(table_name USING utf8mb4)), LOWER(?))";
     List<Sql.Reply<List<Enumeration>>> replies = new ArrayList<>();

@@ -133,6 +133,11 @@ public final class MariaDbFence implements FenceTable {
       public boolean mayCommit() {
         return mayCommit;
       }
+
+      @Override
+      public boolean takesRowsAsGiven(String table) throws SQLException {
+        return MariaDbCatalogue.lacksTriggersBefore(connection, table);
+      }
     };
   }
 

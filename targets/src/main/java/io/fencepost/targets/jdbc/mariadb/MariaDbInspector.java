@@ -220,21 +220,23 @@ final class MariaDbInspector implements Inspector {
   }
 
   @Override
-  public boolean isUnique(Connection connection, String table, String column) throws SQLException {
-    Map<String, String> columnsByIndex = new HashMap<>();
-    Sql.query(
-        connection,
-        "SHOW INDEX FROM " + table + " WHERE Non_unique = 0",
-        List.of(),
-        row ->
-            columnsByIndex.merge(
-                row.getString("Key_name"), quoted(row, "Column_name"), String::concat));
+  public List<Index> indexes(Connection connection, String table) throws SQLException {
     // Every unique key of a table that keeps its history ends so. Its present rows all agree there.
     Matcher end = ROW_END.matcher(definitionOf(connection, table));
     String implied = end.find() ? end.group(1) : "";
-    return columnsByIndex.values().stream()
-        .map(it -> it.replace(implied, ""))
-        .anyMatch(column::equalsIgnoreCase);
+    Map<String, Index> byName = new HashMap<>();
+    Sql.query(
+        connection,
+        "SHOW INDEX FROM " + table,
+        List.of(),
+        row -> {
+          Index fresh = new Index(new ArrayList<>(), !row.getBoolean("Non_unique"));
+          Index index = byName.computeIfAbsent(row.getString("Key_name"), name -> fresh);
+          String column = quoted(row, "Column_name");
+          return (index.columns().isEmpty() || !column.equals(implied))
+              && index.columns().add(column);
+        });
+    return List.copyOf(byName.values());
   }
 
   @Override

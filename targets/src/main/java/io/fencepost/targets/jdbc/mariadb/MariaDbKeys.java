@@ -2,8 +2,6 @@ package io.fencepost.targets.jdbc.mariadb;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
-import io.fencepost.targets.jdbc.mariadb.MariaDbCatalogue.Entry;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.session.Transactions;
 import io.fencepost.targets.jdbc.ties.KeyCatalogue;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 
 /** Where it can, a query names one table, so that the server opens no other. */
@@ -25,7 +22,6 @@ final class MariaDbKeys implements KeyCatalogue {
       Set.of(1062, 1169, 1586, 1761, 1762, 1216, 1452, 1217, 1451);
 
   private static final String IGNORES_CASE = "SELECT @@lower_case_table_names";
-  private static final String TRIGGER = "the trigger ";
   private static final String OF_TABLE = " table_schema = ? AND table_name = ?";
 
   private static final String COLUMNS =
@@ -63,48 +59,20 @@ final class MariaDbKeys implements KeyCatalogue {
       WHERE constraint_schema = ? AND table_name = ?
         AND delete_rule IN ('RESTRICT', 'NO ACTION') AND update_rule IN ('RESTRICT', 'NO ACTION')""";
 
-  /** Without the right TRIGGER, its statement is NULL. */
+  /** An account without the right TRIGGER is shown their names too. */
   private static final String TRIGGERS =
       """
-      SELECT trigger_name, action_statement FROM information_schema.triggers
-      WHERE event_object_schema = ? AND event_object_table = ?""";
+      SELECT CONCAT('the trigger ', trigger_name) FROM information_schema.triggers
+      WHERE event_object_schema = ? AND event_object_table = ? ORDER BY 1""";
 
   private static final String VIEW =
-      "SELECT view_definition FROM information_schema.views WHERE" + OF_TABLE;
-
-  private static final String ROUTINES =
-      """
-      SELECT routine_schema, routine_name, routine_definition FROM information_schema.routines
-      WHERE routine_schema = ? AND routine_name IN (%s)""";
-
-  /** The routines in a package are not listed, and count as unreadable. */
-  private static final String PACKAGE =
-      """
-      SELECT 1 FROM information_schema.routines
-      WHERE routine_schema = ? AND routine_name = ? AND routine_type = 'PACKAGE'""";
-
-  private static final String PARAMETERS =
-      """
-      SELECT parameter_name FROM information_schema.parameters
-      WHERE specific_schema = ? AND specific_name = ? AND ordinal_position > 0
-      ORDER BY ordinal_position""";
-
-  /** The programs whose rights may reach further than the account can see. */
-  private record Borrowers(List<Entry> programs) {
-    static Borrowers of(Connection connection) throws SQLException {
-      return new Borrowers(
-          MariaDbCatalogue.showsAllPrograms(connection)
-              ? List.of()
-              : MariaDbCatalogue.programs(connection).stream()
-                  .filter(Entry::hasOthersRights)
-                  .toList());
-    }
-  }
+      "SELECT CONCAT('the view ', table_name) FROM information_schema.views WHERE" + OF_TABLE;
 
   @Override
-  public List<Table> tables(Connection connection, Name given, String home) throws SQLException {
-    Name name =
-        nameOf(schemaOr(connection, given.schema(), home), given.name(), ignoresCase(connection));
+  public List<Table> tables(Connection connection, Name given) throws SQLException {
+    String schema =
+        given.schema().isEmpty() ? Sql.text(connection, "SELECT DATABASE()") : given.schema();
+    Name name = nameOf(schema, given.name(), ignoresCase(connection));
     List<String> which = List.of(name.schema(), name.name());
     List<Map.Entry<String, Boolean>> columns =
         Sql.query(
@@ -116,55 +84,12 @@ final class MariaDbKeys implements KeyCatalogue {
         columns.stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).toList();
     List<Key> keys = new ArrayList<>(indexes(connection, name, /* areUnique= */ true, generated));
     keys.addAll(foreignKeys(connection, name));
-    return List.of(
-        new Table(
-            name,
-            columns.stream().map(Map.Entry::getKey).toList(),
-            keys,
-            Sql.query(
-                connection,
-                TRIGGERS,
-                which,
-                row ->
-                    new Routine(
-                        new Name(name.schema(), TRIGGER + row.getString(1)),
-                        List.of(),
-                        Objects.toString(row.getString(2), ""))),
-            keys.isEmpty()
-                ? Sql.query(connection, VIEW, which, row -> Objects.toString(row.getString(1), ""))
-                    .stream()
-                    .findFirst()
-                : Optional.empty()));
-  }
-
-  @Override
-  public List<Routine> routines(Connection connection, List<Name> names, String home)
-      throws SQLException {
-    List<Routine> found = new ArrayList<>();
-    for (String schema : names.stream().map(Name::schema).distinct().toList()) {
-      List<String> arguments = Lists.newArrayList(schemaOr(connection, schema, home));
-      List<Name> called = names.stream().filter(it -> it.schema().equals(schema)).toList();
-      called.forEach(it -> arguments.add(it.name()));
-      if (!schema.isEmpty()
-          && !Sql.text(connection, PACKAGE, schemaOr(connection, "", home), schema).isEmpty()) {
-        called.forEach(it -> found.add(new Routine(it, List.of(), "")));
-      }
-      for (Routine routine :
-          Sql.query(
-              connection,
-              ROUTINES.formatted(Sql.repeat("?", arguments.size() - 1)),
-              arguments,
-              row ->
-                  new Routine(
-                      new Name(row.getString(1), row.getString(2)),
-                      List.of(),
-                      Objects.toString(row.getString(3), "")))) {
-        List<String> which = List.of(routine.name().schema(), routine.name().name());
-        List<String> parameters = Sql.query(connection, PARAMETERS, which, row -> row.getString(1));
-        found.add(new Routine(routine.name(), parameters, routine.body()));
-      }
+    List<String> code =
+        new ArrayList<>(Sql.query(connection, TRIGGERS, which, row -> row.getString(1)));
+    if (keys.isEmpty()) {
+      code.addAll(Sql.query(connection, VIEW, which, row -> row.getString(1)));
     }
-    return found;
+    return List.of(new Table(name, keys, code, Map.of()));
   }
 
   @Override
@@ -215,29 +140,8 @@ final class MariaDbKeys implements KeyCatalogue {
   }
 
   @Override
-  public boolean mayHideTables() {
-    return true;
-  }
-
-  @Override
   public boolean showsAllKeys(Connection connection) throws SQLException {
     return MariaDbCatalogue.showsAllTables(connection);
-  }
-
-  @Override
-  public boolean mayCallUnseen(Connection connection, Name program) throws SQLException {
-    String title =
-        program.name().startsWith(TRIGGER)
-            ? program.name().substring(TRIGGER.length())
-            : program.name();
-    return Transactions.of(connection)
-        .once(Borrowers.class, Borrowers.class, () -> Borrowers.of(connection))
-        .programs()
-        .stream()
-        .anyMatch(
-            it ->
-                it.schema().equalsIgnoreCase(program.schema())
-                    && it.title().equalsIgnoreCase(title));
   }
 
   @Override
@@ -277,12 +181,6 @@ final class MariaDbKeys implements KeyCatalogue {
     return ignoresCase
         ? new Name(schema.toLowerCase(Locale.ROOT), table.toLowerCase(Locale.ROOT))
         : new Name(schema, table);
-  }
-
-  private static String schemaOr(Connection connection, String schema, String home)
-      throws SQLException {
-    String named = schema.isEmpty() ? home : schema;
-    return named.isEmpty() ? Sql.text(connection, "SELECT DATABASE()") : named;
   }
 
   private static List<String> listAt(ResultSet row, int column) throws SQLException {

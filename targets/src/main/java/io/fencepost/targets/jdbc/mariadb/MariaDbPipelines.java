@@ -247,7 +247,8 @@ final class MariaDbPipelines {
     Multiset<String> seen = HashMultiset.create();
     for (int i = 0; i < messages.size(); i++) {
       Message message = messages.get(i);
-      if (seen.add(message.description(), 1) < REPEATS_TIMED_SINGLY || i % TIMED_TOGETHER == 0) {
+      if (seen.add(kindOf(message.description()), 1) < REPEATS_TIMED_SINGLY
+          || i % TIMED_TOGETHER == 0) {
         all.add(new QueryPacket(i == 0 ? BEGIN_TIMING : NOTE_TIME));
       }
       all.add(message);
@@ -258,6 +259,12 @@ final class MariaDbPipelines {
     all.add(runOf(asking, new Pipeline(List.of(asking))));
     all.add(new QueryPacket(END_TIMING));
     return all;
+  }
+
+  /** It is the same for statements that differ only in how many rows they have. */
+  private static String kindOf(String sql) {
+    int firstParameter = sql.indexOf('?');
+    return firstParameter < 0 ? sql : sql.substring(0, firstParameter);
   }
 
   /** Hands its last answer over as soon as that has come. A procedure may give several. */

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -49,7 +50,7 @@ public final class MariaDbRows implements TableSql {
       Set.of(FailureKind.REJECTION, FailureKind.OUTAGE);
 
   /** Neighbours in a batch that are written in the same time zone. */
-  private record Stretch(String prefix, List<Row> rows) {}
+  record Stretch(String prefix, List<Row> rows) {}
 
   private final Connection connection;
   private final Layout layout;
@@ -57,6 +58,7 @@ public final class MariaDbRows implements TableSql {
   private final KeyColumn key;
   private final List<MariaDbColumn> columns = new ArrayList<>();
   private final MariaDbTimestamps timestamps;
+  private final Optional<String> indexOfKey;
   private final boolean keyIsPrimary;
   private final String allSelected;
   private final int rowsOfAnUpdate;
@@ -77,12 +79,13 @@ public final class MariaDbRows implements TableSql {
       throws SQLException {
     this.connection = connection;
     this.layout = layout;
-    Sql.Reply<List<Boolean>> primary =
-        MariaDbCatalogue.leadsPrimaryKey(connection, layout.table(), layout.key());
+    Sql.Reply<List<String>> indexes =
+        MariaDbCatalogue.indexesLedBy(connection, layout.table(), layout.key());
     Sql.Reply<List<MariaDbTimestamps>> zone = MariaDbTimestamps.of(connection);
     Map<String, Description> described = describe(connection, layout.table()).get();
     ResultSetMetaData result = reply.get();
-    keyIsPrimary = !primary.get().isEmpty();
+    indexOfKey = indexes.get().stream().findFirst();
+    keyIsPrimary = indexes.get().contains("PRIMARY");
     keyColumn = column(described, layout.key(), false);
     key = new KeyColumn(prefix, kindOf(keyColumn), result.getPrecision(1));
     for (String name : layout.columns()) {
@@ -94,10 +97,9 @@ public final class MariaDbRows implements TableSql {
     allSelected = keyColumn.selected() + ", " + eachColumn(i -> columns.get(i).selected());
     Lean lean = Lean.of(connection);
     boolean mayShare = lean.isOn() && !lean.writesSingly() && keyIsPrimary;
-    rowsOfAnUpdate =
-        mayShare ? Math.max(1, Math.min(MAX_CASES, MAX_VALUES / (2 * columns.size() + 1))) : 1;
+    rowsOfAnUpdate = mayShare ? mostCases(/* values= */ 2 * columns.size() + 1) : 1;
     hash =
-        lean.writesSingly()
+        lean.writesSingly() && !layout.isOfChildren()
             ? "SHA2(CONCAT(%s), 256)".formatted(eachColumn(i -> columns.get(i).quoted()))
             : "";
   }
@@ -113,7 +115,7 @@ public final class MariaDbRows implements TableSql {
   }
 
   @Override
-  public List<? extends Column> columns() {
+  public List<MariaDbColumn> columns() {
     return columns;
   }
 
@@ -123,6 +125,7 @@ public final class MariaDbRows implements TableSql {
         keyColumn.selected(),
         layout.table(),
         keys,
+        "",
         new ReadBudget(/* bounded= */ false),
         this::keyIn);
   }
@@ -134,6 +137,7 @@ public final class MariaDbRows implements TableSql {
         "(SELECT %s AS %s FROM %s) AS deleted"
             .formatted(deletedKey(), layout.key(), layout.deleted()),
         keys,
+        "",
         new ReadBudget(/* bounded= */ false),
         this::keyIn);
   }
@@ -141,7 +145,31 @@ public final class MariaDbRows implements TableSql {
   @Override
   public <T> List<T> read(List<String> keys, ReadBudget ration, Function<Row, T> kept)
       throws SQLException {
-    return select(allSelected, layout.table(), keys, ration, row -> kept.apply(rowOf(row, ration)));
+    return read(keys, layout.table(), "", ration, kept);
+  }
+
+  /**
+   * @param table with any hint
+   * @param ending that of each query
+   */
+  <T> List<T> read(
+      List<String> keys, String table, String ending, ReadBudget ration, Function<Row, T> kept)
+      throws SQLException {
+    return select(allSelected, table, keys, ending, ration, row -> kept.apply(rowOf(row, ration)));
+  }
+
+  /** The name of an index that begins with the key column, and of a unique one if there is any. */
+  Optional<String> indexOfKey() {
+    return indexOfKey;
+  }
+
+  /** How many rows with so many values each may share an update. */
+  static int mostCases(int values) {
+    return Math.max(1, Math.min(MAX_CASES, MAX_VALUES / values));
+  }
+
+  static SQLException asSurprise(SQLException failure) {
+    return COMPLAINTS.contains(MariaDb.kindOf(failure)) ? Lean.surprise() : failure;
   }
 
   /**
@@ -292,10 +320,7 @@ public final class MariaDbRows implements TableSql {
     for (int column = 0; column < columns.size(); column++) {
       for (int i = 0; i < rows.size() && !unchanged.contains(column); i++) {
         parameters.add(keys.get(i));
-        parameters.addAll(
-            columns
-                .get(column)
-                .parametersOf(rows.get(i).values().get(column), timestamps.sessionZone()));
+        parameters.addAll(parametersOf(rows.get(i), column));
       }
     }
     parameters.addAll(keys);
@@ -308,7 +333,7 @@ public final class MariaDbRows implements TableSql {
         Step.of(sql, parameters)
             .under(FOR_UPDATES)
             .counting(met -> check.check(met, rows.size()))
-            .failingAs(it -> COMPLAINTS.contains(MariaDb.kindOf(it)) ? Lean.surprise() : it));
+            .failingAs(MariaDbRows::asSurprise));
   }
 
   private void updateOne(String prefix, Row row, Set<Integer> unchanged, MetCheck check)
@@ -447,13 +472,18 @@ public final class MariaDbRows implements TableSql {
   }
 
   private <T> List<T> select(
-      String selected, String table, List<String> keys, ReadBudget ration, Sql.RowReader<T> reader)
+      String selected,
+      String table,
+      List<String> keys,
+      String ending,
+      ReadBudget ration,
+      Sql.RowReader<T> reader)
       throws SQLException {
     List<T> rows = new ArrayList<>();
     Step.RowVisitor keep = row -> rows.add(ration.guarding(reader).read(row));
     List<Step> steps = new ArrayList<>();
     for (List<String> piece : Sql.pieces(keys)) {
-      String sql = selectSql(selected, table, piece.size());
+      String sql = selectSql(selected, table, piece.size()) + ending;
       steps.add(Step.of(sql, Lists.transform(piece, this::bound)).streaming().eachRow(keep));
     }
     Sql.await(connection, steps);
@@ -493,7 +523,7 @@ public final class MariaDbRows implements TableSql {
         : "CONVERT(? USING %s) COLLATE %s".formatted(keyColumn.charset(), keyColumn.collation());
   }
 
-  private List<Stretch> stretchesOf(List<Row> rows) {
+  List<Stretch> stretchesOf(List<Row> rows) {
     List<Stretch> stretches = new ArrayList<>();
     for (Row row : rows) {
       String prefix =
@@ -553,7 +583,7 @@ public final class MariaDbRows implements TableSql {
     return IntStream.range(0, columns.size()).mapToObj(sql).collect(joining(", "));
   }
 
-  private Object bound(String text) {
+  Object bound(String text) {
     return switch (key.kind()) {
       case INTEGER -> Long.valueOf(text);
       case UNSIGNED -> new BigDecimal(text);
@@ -568,12 +598,15 @@ public final class MariaDbRows implements TableSql {
     List<@Nullable Object> parameters = new ArrayList<>();
     for (int i = 0; i < columns.size(); i++) {
       if (!unchanged.contains(i)) {
-        parameters.addAll(
-            columns.get(i).parametersOf(row.values().get(i), timestamps.sessionZone()));
+        parameters.addAll(parametersOf(row, i));
       }
     }
     parameters.add(bound(row.key()));
     return parameters;
+  }
+
+  List<@Nullable Object> parametersOf(Row row, int column) throws RejectedValue {
+    return columns.get(column).parametersOf(row.values().get(column), timestamps.sessionZone());
   }
 
   private Row rowOf(ResultSet row, ReadBudget ration) throws SQLException {

@@ -10,13 +10,17 @@ import io.fencepost.targets.jdbc.Atomicity;
 import io.fencepost.targets.jdbc.Dialect;
 import io.fencepost.targets.jdbc.FailureKind;
 import io.fencepost.targets.jdbc.FenceTable;
+import io.fencepost.targets.jdbc.HistoryTable;
 import io.fencepost.targets.jdbc.Inspector;
 import io.fencepost.targets.jdbc.Layout;
+import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.NamedStatement;
 import io.fencepost.targets.jdbc.Names;
 import io.fencepost.targets.jdbc.PolicyDoubt;
+import io.fencepost.targets.jdbc.SharedInserts;
 import io.fencepost.targets.jdbc.StampTable;
 import io.fencepost.targets.jdbc.TableSql;
+import io.fencepost.targets.jdbc.children.ChildSql;
 import io.fencepost.targets.jdbc.postgres.PostgresPipelines.Untyped;
 import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import io.fencepost.targets.jdbc.session.DriverSockets;
@@ -202,25 +206,57 @@ public record Postgres(String url, String code) implements Dialect {
    * them, in a way that makes it compute every column.
    */
   @Override
-  public void runEach(Connection connection, String sql, List<List<JsonNode>> runs)
+  public void runEach(
+      Connection connection, String sql, List<List<JsonNode>> runs, boolean mayShare)
       throws SQLException {
     PostgresNumbers statement =
         ((PostgresSession) Transactions.of(connection).session())
             .statements()
             .computeIfAbsent(sql, it -> new PostgresNumbers(this, withoutRows(it)));
     PolicyDoubt doubt = PolicyDoubt.of(connection);
+    List<SharedInserts.Run<Untyped>> all = new ArrayList<>();
     for (List<JsonNode> arguments : runs) {
       List<Untyped> parameters = new ArrayList<>();
       for (JsonNode argument : arguments) {
         parameters.add(new Untyped(requireStorable(Fields.text(argument))));
       }
-      Step step = Step.of(statement.sqlFor(connection, arguments), parameters).asDepartments();
+      all.add(new SharedInserts.Run<>(statement.sqlFor(connection, arguments), parameters, 1));
+    }
+    for (SharedInserts.Run<Untyped> run : mayShare ? SharedInserts.of(this, all) : all) {
+      Step step = Step.of(run.sql(), run.parameters()).asDepartments();
+      if (run.rows() > 1) {
+        // One row may call a function that gives a set, for example, and several may not.
+        step =
+            step.failingAs(
+                it ->
+                    String.valueOf(it.getSQLState()).matches("(0A|42|54)...")
+                        ? Lean.surprise()
+                        : it);
+      }
       Sql.queue(
           connection,
           step.sql().startsWith(COUNT)
               ? step.eachRow(count -> doubt.noteRowsMet(count.getLong(1)))
-              : step.counting(doubt::noteRowsMet));
+              : step.counting(met -> doubt.noteRowsMet(met / run.rows())));
     }
+  }
+
+  @Override
+  public String defineHistory() {
+    return """
+        CREATE TABLE IF NOT EXISTS %s (entity text COLLATE "C", token bigint, time timestamptz,
+        caller text, actor text, parts text NOT NULL, events text NOT NULL, PRIMARY KEY (entity, token))"""
+        .formatted(HistoryTable.NAME);
+  }
+
+  @Override
+  public String utcTextOf(String column) {
+    return "to_char(" + column + " AT TIME ZONE 'UTC', 'YYYY-MM-DD\"T\"HH24:MI:SS.US\"Z\"')";
+  }
+
+  @Override
+  public String utcSuffix() {
+    return "+00";
   }
 
   @Override
@@ -268,6 +304,13 @@ public record Postgres(String url, String code) implements Dialect {
       Connection connection, Layout layout, String keyPrefix, Sql.Reply<ResultSetMetaData> columns)
       throws SQLException {
     return new PostgresRows(connection, layout, keyPrefix, columns);
+  }
+
+  @Override
+  public ChildSql childRows(
+      Connection connection, Layout layout, Sql.Reply<ResultSetMetaData> columns)
+      throws SQLException {
+    return new PostgresChildRows(new PostgresRows(connection, layout, "", columns), layout);
   }
 
   @Override

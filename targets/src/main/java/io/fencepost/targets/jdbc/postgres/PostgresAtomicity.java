@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc.postgres;
 
+import static io.fencepost.targets.jdbc.postgres.PostgresPipelines.KEPT;
+
 import io.fencepost.targets.jdbc.Atomicity;
 import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
@@ -16,13 +18,15 @@ public final class PostgresAtomicity implements Atomicity {
    */
   static final String KEEP_SYNC_ON =
       """
-      SELECT set_config('client_min_messages', 'warning', true);
-      SELECT set_config('synchronous_commit', replace(it, 'off', 'on'), true)
-      FROM current_setting('synchronous_commit') AS it""";
+      %1$sSELECT set_config('client_min_messages', 'warning', true);
+      %1$sSELECT set_config('synchronous_commit', replace(it, 'off', 'on'), true)
+      FROM current_setting('synchronous_commit') AS it"""
+          .formatted(KEPT);
 
   /** A temporary table promises nothing beyond its session, so it may serve as scratch. */
   private static final String FRAGILE_AND_WRITTEN =
-      """
+      KEPT
+          + """
       SELECT oid::regclass::text FROM pg_class
       WHERE (relkind = 'f' OR relkind = 'r' AND relpersistence = 'u') AND oid = ANY (ARRAY(
         SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()

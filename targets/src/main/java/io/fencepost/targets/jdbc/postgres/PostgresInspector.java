@@ -122,13 +122,18 @@ final class PostgresInspector implements Inspector {
   }
 
   @Override
-  public boolean isUnique(Connection connection, String table, String column) throws SQLException {
+  public List<Index> indexes(Connection connection, String table) throws SQLException {
     String sql =
         """
-        SELECT 1 FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
-        WHERE indrelid = ?::regclass AND '"' || attname || '"' = ?
-          AND indisunique AND indisvalid AND indnkeyatts = 1 AND indpred IS NULL""";
-    return !Sql.text(connection, sql, table, column).isEmpty();
+        SELECT ARRAY(SELECT coalesce((SELECT '"' || attname || '"' FROM pg_attribute
+            WHERE attrelid = indrelid AND attnum = indkey[n]), '')
+          FROM generate_series(0, indnkeyatts - 1) AS n ORDER BY n), indisunique
+        FROM pg_index WHERE indrelid = ?::regclass AND indisvalid AND indpred IS NULL""";
+    return Sql.query(
+        connection,
+        sql,
+        List.of(table),
+        row -> new Index(List.of((String[]) row.getArray(1).getArray()), row.getBoolean(2)));
   }
 
   /**

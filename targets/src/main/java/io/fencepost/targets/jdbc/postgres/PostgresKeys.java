@@ -26,12 +26,9 @@ final class PostgresKeys implements KeyCatalogue {
           SELECT inhparent, depth + 1 FROM pg_inherits JOIN up ON inhrelid = id)
         SELECT id FROM up ORDER BY depth DESC, id LIMIT 1)""";
 
-  /** A program may have a search path of its own, so its names are looked for in every schema. */
   private static final String TABLES =
       """
-      SELECT r.oid::int8, rn.nspname, r.relname, CASE c.relkind WHEN 'v' THEN pg_get_viewdef(c.oid) END,
-        ARRAY(SELECT lower(attname) FROM pg_attribute
-          WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+      SELECT r.oid::int8, rn.nspname, r.relname, c.relkind = 'v',
         CASE WHEN c.relispartition THEN r.oid ELSE c.oid END::int8
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
         JOIN pg_class r ON r.oid = %s JOIN pg_namespace rn ON rn.oid = r.relnamespace
@@ -46,33 +43,30 @@ final class PostgresKeys implements KeyCatalogue {
         SELECT ?::int8::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = member)""";
 
   /**
-   * Code in another language cannot be read. It touches no table if it is the server's own, is not
-   * volatile, or belongs to one of the extensions that only compute values.
+   * A function in a language such as C is none of the department's if it is the server's own, is
+   * not volatile, or belongs to one of the extensions that only compute values.
    */
-  private static final String BODY =
+  private static final String IS_DEPARTMENTS =
       """
-      CASE WHEN prosrc = '' THEN regexp_replace(pg_get_functiondef(p.oid), '^[^\\n]*', '')
-        WHEN (SELECT lanname FROM pg_language WHERE oid = prolang) IN ('sql', 'plpgsql') THEN prosrc
-        WHEN provolatile <> 'v' OR pronamespace = 'pg_catalog'::regnamespace
-          OR probin ~ '(^|/)(uuid-ossp|pgcrypto|moddatetime|insert_username)$' THEN 'NULL'
-        ELSE '' END""";
+      ((SELECT lanname FROM pg_language WHERE oid = prolang) NOT IN ('c', 'internal')
+        OR provolatile = 'v' AND pronamespace <> 'pg_catalog'::regnamespace
+          AND coalesce(probin, '') !~ '(^|/)(uuid-ossp|pgcrypto|moddatetime|insert_username)$')""";
 
-  /** A partition has triggers of its own. Only one before or instead of a write can alter it. */
-  private static final String PROGRAMS =
+  /** A partition has triggers of its own. A trigger's condition may call a function too. */
+  private static final String CODE =
       """
-      %s SELECT proname::text, %s, tgtype & 66 <> 0
-        FROM tree JOIN pg_trigger ON tgrelid = member AND NOT tgisinternal
-        JOIN pg_proc p ON p.oid = tgfoid
-      UNION SELECT 'the rule ' || rulename, '', true FROM tree JOIN pg_rewrite ON ev_class = member AND ev_type <> '1'
-      UNION SELECT '%3$s' || polname,
-          concat('SELECT ', pg_get_expr(polqual, member), ', ', pg_get_expr(polwithcheck, member)), false
+      %s SELECT 'the trigger ' || tgname FROM tree JOIN pg_trigger ON tgrelid = member AND NOT tgisinternal
+        JOIN pg_proc p ON p.oid = tgfoid WHERE %s
+      UNION SELECT 'the rule ' || rulename FROM tree JOIN pg_rewrite ON ev_class = member AND ev_type <> '1'
+      UNION SELECT 'the policy ' || polname
         FROM tree JOIN pg_policy ON polrelid = member JOIN pg_class c ON c.oid = member AND relrowsecurity
-      UNION SELECT proname::text, %2$s, true FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
-        WHERE refclassid = 'pg_proc'::regclass AND (classid, objid) IN (
+      UNION SELECT 'the function ' || proname FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
+        WHERE refclassid = 'pg_proc'::regclass AND %2$s AND (classid, objid) IN (
           SELECT d.tableoid, d.oid FROM tree JOIN pg_attrdef d ON adrelid = member
-          UNION SELECT k.tableoid, k.oid FROM tree JOIN pg_constraint k ON conrelid = member)
+          UNION SELECT k.tableoid, k.oid FROM tree JOIN pg_constraint k ON conrelid = member
+          UNION SELECT t.tableoid, t.oid FROM tree JOIN pg_trigger t ON tgrelid = member AND tgfoid <> refobjid)
       ORDER BY 1"""
-          .formatted(TREE, BODY, Routine.POLICY);
+          .formatted(TREE, IS_DEPARTMENTS);
 
   private static final String COLUMNS =
       "ARRAY(SELECT lower(attname) FROM pg_attribute WHERE attrelid = %s AND attnum = ANY (%s) ORDER BY attnum)";
@@ -129,13 +123,6 @@ final class PostgresKeys implements KeyCatalogue {
               ROOT.formatted("conrelid"),
               ROOT.formatted("confrelid"));
 
-  private static final String ROUTINES =
-      """
-      SELECT nspname, proname, COALESCE(proargnames, '{}'), %s
-      FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
-      WHERE proname IN (%s) AND prokind IN ('f', 'p')
-        AND nspname NOT IN ('pg_catalog', 'information_schema')""";
-
   /**
    * A foreign key has triggers on both of its tables, and a view is a rule. A function that is
    * replaced gets new dependencies, which show even where pg_proc may not be read.
@@ -173,43 +160,30 @@ final class PostgresKeys implements KeyCatalogue {
    * @param uniqueFrom the top of the tree whose unique keys a write can meet. No such key is
    *     inherited, except by a partition
    */
-  private record Found(
-      long oid, Name name, Optional<String> view, List<String> columns, long uniqueFrom) {}
+  private record Found(long oid, Name name, boolean isView, long uniqueFrom) {}
 
   @Override
-  public List<Table> tables(Connection connection, Name name, String home) throws SQLException {
-    boolean mayBeOffPath = !home.isEmpty() || !name.schema().isEmpty();
+  public List<Table> tables(Connection connection, Name name) throws SQLException {
     List<Table> tables = new ArrayList<>();
     for (Found found :
         Sql.query(
             connection,
             TABLES,
-            List.of(name.name(), name.name(), name.schema(), mayBeOffPath),
-            row ->
-                new Found(
-                    row.getLong(1),
-                    nameAt(row, 2),
-                    Optional.ofNullable(row.getString(4)),
-                    listAt(row, 5),
-                    row.getLong(6)))) {
+            List.of(name.name(), name.name(), name.schema(), !name.schema().isEmpty()),
+            row -> new Found(row.getLong(1), nameAt(row, 2), row.getBoolean(4), row.getLong(5)))) {
       // They are read first, so that a change in between shows as one.
       Map<Name, String> outlines = new HashMap<>();
       Sql.queue(
           connection,
           readingOutlines(Step.of(OUTLINES_OF_TREE, List.of(found.oid)), outlines::putAll));
-      Sql.Reply<List<Routine>> programs =
-          Sql.queryLater(
-              connection,
-              PROGRAMS,
-              List.of(found.oid),
-              row ->
-                  new Routine(
-                      new Name(found.name.schema(), row.getString(1)),
-                      List.of(),
-                      row.getString(2),
-                      row.getBoolean(3)));
+      Sql.Reply<List<String>> programs =
+          Sql.queryLater(connection, CODE, List.of(found.oid), row -> row.getString(1));
       List<Key> keys = keysOf(connection, found);
-      tables.add(new Table(found.name, found.columns, keys, programs.get(), found.view, outlines));
+      List<String> code = new ArrayList<>(programs.get());
+      if (found.isView) {
+        code.add(0, "the view " + found.name.name());
+      }
+      tables.add(new Table(found.name, keys, code, outlines));
     }
     return tables;
   }
@@ -252,18 +226,6 @@ final class PostgresKeys implements KeyCatalogue {
   }
 
   @Override
-  public List<Routine> routines(Connection connection, List<Name> names, String home)
-      throws SQLException {
-    List<String> twice = new ArrayList<>();
-    names.forEach(it -> twice.addAll(List.of(it.name(), it.name())));
-    return Sql.query(
-        connection,
-        ROUTINES.formatted(BODY, Sql.repeat("?::name, lower(?)::name", names.size())),
-        twice,
-        row -> new Routine(nameAt(row, 1), listAt(row, 3), row.getString(4)));
-  }
-
-  @Override
   public boolean isConflict(SQLException rejection) {
     return Throwables.getCausalChain(rejection).stream()
         .anyMatch(
@@ -274,7 +236,8 @@ final class PostgresKeys implements KeyCatalogue {
 
   @Override
   public Optional<Step> askWritten(WrittenCheck check) {
-    return Optional.of(readingOutlines(Step.of(OUTLINES_OF_WRITTEN), check));
+    return Optional.of(
+        readingOutlines(Step.of(PostgresPipelines.KEPT + OUTLINES_OF_WRITTEN), check));
   }
 
   private static Step readingOutlines(Step query, WrittenCheck check) {
@@ -286,8 +249,17 @@ final class PostgresKeys implements KeyCatalogue {
 
   @Override
   public Optional<Name> tableOfDuplicate(SQLException failure) {
+    return tableOf(failure, DUPLICATES);
+  }
+
+  @Override
+  public Optional<Name> tableOfConflict(SQLException failure) {
+    return tableOf(failure, CONFLICTS);
+  }
+
+  private static Optional<Name> tableOf(SQLException failure, Set<String> states) {
     ServerErrorMessage said = Postgres.serverMessageOf(failure);
-    if (said == null || !DUPLICATES.contains(String.valueOf(said.getSQLState()))) {
+    if (said == null || !states.contains(String.valueOf(said.getSQLState()))) {
       return Optional.empty();
     }
     String schema = said.getSchema();

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,13 @@ final class PostgresPipelines {
   /** A parameter to which the server gives the type that its place needs. */
   record Untyped(@Nullable String text) {}
 
+  /**
+   * Begins a query of the catalogue that most transactions make. Planning one takes several times
+   * as long as running it, so it stays prepared in a session that is not pooled. A statement on a
+   * table must not: its types and its best plan may change.
+   */
+  static final String KEPT = "/* kept */ ";
+
   /** With this many repeats, each statement is parsed once, under a name that ends with the run. */
   private static final int REPEATS_WORTH_NAMES = 4;
 
@@ -52,7 +60,11 @@ final class PostgresPipelines {
   private final BaseConnection connection;
   private final QueryExecutor executor;
 
-  PostgresPipelines(Connection made) throws SQLException {
+  private final boolean mayKeep;
+  private final Map<String, Query> kept = new HashMap<>();
+
+  PostgresPipelines(Connection made, boolean mayKeep) throws SQLException {
+    this.mayKeep = mayKeep;
     connection = made.unwrap(BaseConnection.class);
     executor = connection.getQueryExecutor();
   }
@@ -72,10 +84,12 @@ final class PostgresPipelines {
       byLastStatement.put(statements.size() - 1, step);
     }
     Query all = executor.wrap(statements);
-    boolean isNamed = pipeline.steps().size() - parsed.size() >= REPEATS_WORTH_NAMES;
-    if (isNamed) {
-      shareRepeats(requireNonNull(all.getSubqueries()));
-    }
+    Query[] each = all.getSubqueries();
+    boolean isNamed =
+        each != null
+            && (pipeline.steps().size() - parsed.size() >= REPEATS_WORTH_NAMES
+                || statements.stream().anyMatch(it -> isKept(it.nativeSql)));
+    Collection<Query> passing = isNamed ? shareRepeats(requireNonNull(each)) : List.of(all);
     ParameterList parameters = all.createParameterList();
     int index = 0;
     for (Step step : pipeline.steps()) {
@@ -85,14 +99,25 @@ final class PostgresPipelines {
     }
     int flags =
         QueryExecutor.QUERY_NO_BINARY_TRANSFER | (isNamed ? 0 : QueryExecutor.QUERY_ONESHOT);
+    boolean hasPassed = false;
     try (Statement owner = connection.createStatement()) {
       Answers answers = new Answers(pipeline, byLastStatement, owner.unwrap(BaseStatement.class));
       UNREAD_BYTES.set(executor, Integer.MIN_VALUE);
       DuplexSocket.pipelined(() -> executor.execute(all, parameters, answers, 0, 0, flags));
+      hasPassed = !answers.hasError;
     } finally {
       // The driver drops the names with its next statement, and so within this transaction.
-      all.close();
+      passing.forEach(Query::close);
+      if (!hasPassed) {
+        // The department's code may have deallocated them.
+        kept.values().forEach(Query::close);
+        kept.clear();
+      }
     }
+  }
+
+  private boolean isKept(String sql) {
+    return mayKeep && sql.stripLeading().startsWith(KEPT);
   }
 
   private List<NativeQuery> parse(String sql) throws SQLException {
@@ -117,12 +142,14 @@ final class PostgresPipelines {
     return parsed;
   }
 
-  private static void shareRepeats(Query[] statements) {
+  /** Returns those that are not kept. */
+  private Collection<Query> shareRepeats(Query[] statements) {
     Map<String, Query> firsts = new HashMap<>();
     for (int i = 0; i < statements.length; i++) {
-      statements[i] =
-          firsts.merge(statements[i].getNativeSql(), statements[i], (first, it) -> first);
+      String sql = statements[i].getNativeSql();
+      statements[i] = (isKept(sql) ? kept : firsts).merge(sql, statements[i], (first, it) -> first);
     }
+    return firsts.values();
   }
 
   private void bind(ParameterList parameters, int index, Object value) throws SQLException {
@@ -165,6 +192,7 @@ final class PostgresPipelines {
     private final Map<Integer, Step> byLastStatement;
     private final BaseStatement owner;
     private int next;
+    private boolean hasError;
 
     Answers(Pipeline pipeline, Map<Integer, Step> byLastStatement, BaseStatement owner) {
       this.pipeline = pipeline;
@@ -189,6 +217,7 @@ final class PostgresPipelines {
 
     @Override
     public void handleError(SQLException error) {
+      hasError = true;
       pipeline.failed(error);
     }
 

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc.postgres;
 
+import static io.fencepost.targets.jdbc.postgres.PostgresPipelines.KEPT;
+
 import io.fencepost.targets.jdbc.FenceTable;
 import io.fencepost.targets.jdbc.session.Step;
 import io.fencepost.targets.jdbc.session.Transactions;
@@ -21,7 +23,8 @@ final class PostgresPlaces {
    * right on single columns does not cover them.
    */
   private static final String IS_PLAIN =
-      """
+      KEPT
+          + """
       SELECT relkind = 'r' AND NOT (relhasrules OR relhassubclass OR relrowsecurity)
         AND has_table_privilege(oid, 'SELECT')
       FROM pg_class WHERE oid = to_regclass(?)""";

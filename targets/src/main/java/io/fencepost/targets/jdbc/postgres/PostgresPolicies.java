@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc.postgres;
 
+import static io.fencepost.targets.jdbc.postgres.PostgresPipelines.KEPT;
+
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
@@ -24,10 +26,11 @@ public final class PostgresPolicies {
           WHERE CASE WHEN r = 0 THEN true ELSE pg_has_role(%s, r, 'USAGE') END))""";
 
   private static final String KIND_OF_SUSPECT =
-      """
+      KEPT
+          + """
       SELECT CASE WHEN relkind = 'v' THEN 'v' WHEN %s THEN 'hiding' ELSE 'showing' END
       FROM pg_class AS c WHERE oid = to_regclass(?) AND (relkind = 'v' OR row_security_active(oid))"""
-          .formatted(mayHideRows('r', "current_user"));
+              .formatted(mayHideRows('r', "current_user"));
 
   /** A view reads with its owner's rights, unless it is set to use those of the account. */
   private static final String HIDING_BEHIND_VIEW =

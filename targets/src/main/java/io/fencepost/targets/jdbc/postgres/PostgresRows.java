@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows travel as one JSON array, which the server converts to the columns' types. */
 final class PostgresRows implements TableSql {
-  private static final String LOCKING = " ORDER BY 1 FOR NO KEY UPDATE";
-
   private final Connection connection;
   private final Layout layout;
   private final PostgresPolicies.Shape shape;
@@ -48,20 +46,22 @@ final class PostgresRows implements TableSql {
 
   private final String readingOne;
   private final List<PostgresColumn> columns = new ArrayList<>();
+  private String lockClause = " ORDER BY 1 FOR NO KEY UPDATE";
 
   PostgresRows(
       Connection connection, Layout layout, String prefix, Sql.Reply<ResultSetMetaData> result)
       throws SQLException {
     this.connection = connection;
     this.layout = layout;
+    Sql.Reply<PostgresTypes> asked = PostgresTypes.of(connection, layout.table());
     shape = PostgresPolicies.requireAllRowsShown(connection, layout.table());
-    PostgresTypes types = new PostgresTypes(connection, layout.table());
+    PostgresTypes types = asked.get();
     PostgresColumn keyColumn = types.column(layout.key(), true);
     key = new KeyColumn(prefix, kindOf(keyColumn), result.get().getPrecision(1));
     declaredKeyType = keyColumn.declared();
     keyType = key.kind() == KeyColumn.Kind.INTEGER ? "bigint" : keyColumn.type().bare();
     for (String name : layout.columns()) {
-      columns.add(types.column(name, false));
+      columns.add(types.column(name, /* isKey= */ layout.isOfChildren() && columns.isEmpty()));
     }
     List<PostgresRead.Value> values =
         columns.stream()
@@ -120,8 +120,23 @@ final class PostgresRows implements TableSql {
   @Override
   public <T> List<T> read(List<String> keys, ReadBudget ration, Function<Row, T> kept)
       throws SQLException {
+    return read(keys, "", keys.size(), ration, kept);
+  }
+
+  /**
+   * @param ending that of the query
+   * @param rows about how many it gives
+   */
+  <T> List<T> read(
+      List<String> keys, String ending, int rows, ReadBudget ration, Function<Row, T> kept)
+      throws SQLException {
     Sql.RowReader<T> reader = ration.guarding(row -> kept.apply(rowOf(row, ration)));
-    return reading.run(connection, fromKeys(), array(keys), keys.size(), reader);
+    return reading.run(connection, fromKeys() + ending, array(keys), rows, reader);
+  }
+
+  @Override
+  public void lockAgainstNewChildren() {
+    lockClause = " ORDER BY 1 FOR UPDATE";
   }
 
   @Override
@@ -130,13 +145,13 @@ final class PostgresRows implements TableSql {
       visit(keys, "", visitor);
       return;
     }
-    List<String> missed = visit(keys, LOCKING, visitor);
+    List<String> missed = visit(keys, lockClause, visitor);
     if (shape == PostgresPolicies.Shape.PLAIN || missed.isEmpty()) {
       return;
     }
     // A lock passes over what a policy for UPDATE hides. A row may also have been inserted since.
     List<String> shown = find(missed).stream().filter(Set.copyOf(missed)::contains).toList();
-    if (!shown.isEmpty() && !visit(shown, LOCKING, visitor).isEmpty()) {
+    if (!shown.isEmpty() && !visit(shown, lockClause, visitor).isEmpty()) {
       throw PostgresPolicies.unlockable(layout.table());
     }
   }
@@ -169,7 +184,7 @@ final class PostgresRows implements TableSql {
   }
 
   /** The server refuses to lock the rows of many a view that only triggers or rules can write. */
-  private boolean canLock() throws SQLException {
+  boolean canLock() throws SQLException {
     String sql = "SELECT pg_relation_is_updatable(?::regclass, false) & 4";
     return shape != PostgresPolicies.Shape.VIEW
         || Sql.text(connection, sql, layout.table()).equals("4") && takesLockingQuery();
@@ -178,7 +193,7 @@ final class PostgresRows implements TableSql {
   private boolean takesLockingQuery() throws SQLException {
     Savepoint before = connection.setSavepoint();
     try {
-      Sql.run(connection, "SELECT 1 FROM %s%s LIMIT 0".formatted(layout.table(), LOCKING));
+      Sql.run(connection, "SELECT 1 FROM %s%s LIMIT 0".formatted(layout.table(), lockClause));
       connection.releaseSavepoint(before);
       return true;
     } catch (SQLException refusal) {
@@ -213,7 +228,7 @@ final class PostgresRows implements TableSql {
    * A type's name has a schema only if that is off the search path. Its operators are then off it
    * too, and the server would use those of text, which follow neither its order nor its index.
    */
-  private String ofKeys(String operator) {
+  String ofKeys(String operator) {
     String schema = keyType.substring(0, keyType.lastIndexOf('.') + 1);
     return schema.isEmpty() ? operator : "OPERATOR(" + schema + operator + ")";
   }
@@ -296,7 +311,7 @@ final class PostgresRows implements TableSql {
   }
 
   /** The planner takes any set for a hundred rows, and might scan a small table for each round. */
-  private String givenRows(int rows) {
+  String givenRows(int rows) {
     return "%s(?::json) AS w(k %s, %s)"
         .formatted(
             rows == 1 ? "json_to_record" : "json_to_recordset",
@@ -304,7 +319,7 @@ final class PostgresRows implements TableSql {
             eachColumn(i -> "c" + i + " " + columns.get(i).sentAs()));
   }
 
-  private String given(int column) {
+  String given(int column) {
     return "w.c" + column + columns.get(column).cast();
   }
 
@@ -317,7 +332,7 @@ final class PostgresRows implements TableSql {
   }
 
   /** Built as text, since a field may be as deep as a tree can be written. */
-  private String json(List<Row> rows, Set<Integer> unchanged) throws RejectedValue {
+  String json(List<Row> rows, Set<Integer> unchanged) throws RejectedValue {
     StringBuilder json = new StringBuilder();
     for (Row row : rows) {
       json.append(json.isEmpty() ? "{\"k\":" : ",{\"k\":").append(PostgresColumn.quoted(row.key()));

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc.postgres;
 
+import static io.fencepost.targets.jdbc.postgres.PostgresPipelines.KEPT;
+
 import io.fencepost.targets.jdbc.Handover;
 import io.fencepost.targets.jdbc.session.Pipeline;
 import io.fencepost.targets.jdbc.session.Session;
@@ -52,12 +54,12 @@ final class PostgresSession implements Session {
 
   PostgresSession(Connection connection, String code) throws SQLException {
     this.connection = connection;
-    pipelines = new PostgresPipelines(connection);
     settings = new PostgresSettings(connection, code);
+    pipelines = new PostgresPipelines(connection, /* mayKeep= */ !settings.isPooled());
     handover = settings.handover();
     opening = new ArrayList<>(settings.opening());
     // The lock keeps nobody out, and is only there to be seen.
-    opening.add("SELECT pg_advisory_xact_lock_shared(%s, %s)".formatted(LOCK_CLASS, mark));
+    opening.add(KEPT + "SELECT pg_advisory_xact_lock_shared(%s, %s)".formatted(LOCK_CLASS, mark));
     connection.setAutoCommit(false);
   }
 

@@ -1,5 +1,6 @@
 package io.fencepost.targets.jdbc.postgres;
 
+import static io.fencepost.targets.jdbc.postgres.PostgresPipelines.KEPT;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -100,6 +101,7 @@ public final class PostgresSettings {
   private final Connection connection;
   private final String code;
   private final String unlisted;
+  private final boolean isPooled;
   private final boolean undoesOthers;
   private final PostgresDefaults defaults;
 
@@ -119,7 +121,7 @@ public final class PostgresSettings {
     defaults = PostgresDefaults.read(connection, WATCHED);
     // A pooler greets with a number of its own.
     int greeted = connection.unwrap(PGConnection.class).getBackendPID();
-    boolean isPooled = holds("pg_backend_pid() <> " + greeted);
+    isPooled = holds("pg_backend_pid() <> " + greeted);
     undoesOthers =
         isPooled
             && holds(
@@ -153,6 +155,10 @@ public final class PostgresSettings {
     return areSame;
   }
 
+  boolean isPooled() {
+    return isPooled;
+  }
+
   Isolation isolation() {
     return Isolation.named(defaultOf(ISOLATION));
   }
@@ -164,7 +170,7 @@ public final class PostgresSettings {
     all.putAll(hidden);
     all.putAll(LIMITS);
     all.putAll(forms());
-    String own = setting(all);
+    String own = KEPT + setting(all);
     return undoesOthers
         ? List.of(
             UNDO_OTHERS.formatted(LEFT_ALONE, literal(unlisted)),

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc.postgres;
 
+import static io.fencepost.targets.jdbc.postgres.PostgresPipelines.KEPT;
+
 import com.google.common.primitives.Longs;
 import io.fencepost.targets.jdbc.Entangled;
 import io.fencepost.targets.jdbc.Lean;
@@ -23,7 +25,8 @@ import org.postgresql.util.ServerErrorMessage;
 final class PostgresSideEffects implements SideEffects {
   /** The table and its partitions. */
   private static final String FAMILY =
-      """
+      KEPT
+          + """
       WITH RECURSIVE family(id) AS (
         SELECT to_regclass(?)::oid UNION SELECT inhrelid FROM pg_inherits, family WHERE inhparent = id)
       """;
@@ -66,7 +69,8 @@ final class PostgresSideEffects implements SideEffects {
 
   /** Listing the locks is dear, so it is done only if there is such a table. */
   private static final String AWAITS_COMMIT =
-      """
+      KEPT
+          + """
       WITH awaiting(id) AS (
         SELECT tgrelid FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal AND tgenabled <> 'D'
         UNION ALL SELECT objid FROM pg_depend
@@ -87,7 +91,8 @@ final class PostgresSideEffects implements SideEffects {
    * which anybody may have stamped with the transaction's.
    */
   private static final String MET_VERSIONING =
-      """
+      KEPT
+          + """
       SELECT tgrelid, (SELECT prosrc ~* $$\\m(conflict|merge|where|perform|call|execute)\\M$$ FROM pg_proc WHERE oid = tgfoid)
       FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled <> 'D'
         AND tgrelid = ANY (ARRAY(SELECT relation FROM pg_locks
@@ -103,7 +108,7 @@ final class PostgresSideEffects implements SideEffects {
           FROM pg_proc p, concat(prosrc, pg_get_triggerdef(t.oid)) AS whole, regexp_replace(whole,
             $$(old|new)\\.[\\w"]+(%2$s|\\s*=\\s*)(old|new)\\.$$, '', 'gi') AS code
           WHERE p.oid = tgfoid)"""
-          .formatted(TIME, DIFFERS);
+              .formatted(TIME, DIFFERS);
 
   /**
    * The errors about an object that is there already, is in use, or is not as it was expected. A
@@ -139,6 +144,11 @@ final class PostgresSideEffects implements SideEffects {
             throw new Entangled(Entangled.By.COMMIT);
           }
         });
+  }
+
+  @Override
+  public boolean maySetSettings() {
+    return puttingBack.isPresent();
   }
 
   @Override

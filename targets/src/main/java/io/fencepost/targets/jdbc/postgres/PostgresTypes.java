@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc.postgres;
 
+import static io.fencepost.targets.jdbc.postgres.PostgresPipelines.KEPT;
+
 import io.fencepost.targets.jdbc.postgres.PostgresColumn.Encoding;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.values.Column;
@@ -49,13 +51,14 @@ final class PostgresTypes {
       t.typrelid, format_type(t.oid, -1) AS bare""";
 
   private static final String ATTRIBUTES =
-      """
+      KEPT
+          + """
       SELECT attname, format_type(atttypid, atttypmod) AS declared, atttypmod AS modifier,
         format_type(nullif(typbasetype, 0), typtypmod) AS beneath, attnotnull,
         attgenerated <> '' AS is_generated, attidentity = 'a' AS is_identity, %s
       FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
       WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum"""
-          .formatted(ENTRY);
+              .formatted(ENTRY);
 
   /**
    * An allowed type.
@@ -87,9 +90,14 @@ final class PostgresTypes {
   private final Connection connection;
   private final Map<String, Attribute> columns = new HashMap<>();
 
-  PostgresTypes(Connection connection, String table) throws SQLException {
+  private PostgresTypes(Connection connection, List<Attribute> attributes) {
     this.connection = connection;
-    attributes(table).forEach(column -> columns.put('"' + column.name() + '"', column));
+    attributes.forEach(column -> columns.put('"' + column.name() + '"', column));
+  }
+
+  static Sql.Reply<PostgresTypes> of(Connection connection, String table) {
+    Sql.Reply<List<Attribute>> attributes = askForAttributes(connection, table);
+    return () -> new PostgresTypes(connection, attributes.get());
   }
 
   /** An insert may override an identity, but an update may not. A key is never updated. */
@@ -217,7 +225,11 @@ final class PostgresTypes {
 
   /** Takes a name or an OID. */
   private List<Attribute> attributes(Object table) throws SQLException {
-    return Sql.query(
+    return askForAttributes(connection, table).get();
+  }
+
+  private static Sql.Reply<List<Attribute>> askForAttributes(Connection connection, Object table) {
+    return Sql.queryLater(
         connection,
         ATTRIBUTES,
         List.of(table),

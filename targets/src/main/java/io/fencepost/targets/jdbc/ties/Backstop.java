@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Holds what a transaction has written against what the {@link TieSearch} saw. A difference means
+ * Holds what a transaction has written against what the {@link KeySearch} saw. A difference means
  * that the search is out of date, or has missed something. Agreement proves nothing. A database's
  * threads share it. See journal/order-unless-shown.md.
  */
@@ -111,7 +111,10 @@ public final class Backstop {
     strays.forEach(table -> outlines.put(table, ANY_OUTLINE));
     Stream<String> doubts =
         strays.stream()
-            .map(it -> "an update wrote %s in a way that cannot be followed".formatted(it.name()))
+            .map(
+                it ->
+                    "an update wrote %s in a way that the catalogue does not show"
+                        .formatted(it.name()))
             .sorted();
     return found.with(Stream.concat(found.doubts().stream(), doubts).toList(), outlines);
   }

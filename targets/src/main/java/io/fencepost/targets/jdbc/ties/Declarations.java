@@ -2,10 +2,18 @@ package io.fencepost.targets.jdbc.ties;
 
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.jdbc.ties.KeyCatalogue.Key;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** What the operator has said of a database's ties. Nothing checks that it is true. */
 record Declarations(JdbcOptions options) {
-  static final Declarations NONE = new Declarations(JdbcOptions.getDefaultInstance());
+  /** The department's code that the options hold themselves. */
+  List<String> codeInOptions() {
+    return Stream.concat(
+            options.hasStatements() ? Stream.of("its own statements") : Stream.empty(),
+            options.getEventsMap().keySet().stream().sorted().map(type -> "the event " + type))
+        .toList();
+  }
 
   /** Whether the department's code ties nothing, but for the exceptions. */
   boolean coverCode() {

@@ -3,20 +3,27 @@ package io.fencepost.targets.jdbc.ties;
 import io.fencepost.targets.jdbc.session.Step;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What a server says of its tables' keys, and of the programs that may write those tables. */
+/** What a server says of its tables' keys, and which code a write to them runs. */
 public interface KeyCatalogue {
   /**
    * Without quotes.
    *
    * @param schema empty if it was left out
    */
-  record Name(String schema, String name) {}
+  record Name(String schema, String name) {
+    /** Takes it as the options spell it. */
+    public static Name parse(String table) {
+      int dot = table.indexOf('.');
+      return new Name(table.substring(0, Math.max(dot, 0)), table.substring(dot + 1));
+    }
+  }
 
   /**
    * A unique, exclusion or foreign key. Its columns are in lower case.
@@ -41,66 +48,26 @@ public interface KeyCatalogue {
       List<String> reads) {
     /** PostgreSQL's name for a row's address, which no other column can have there. */
     static final String ANY_ROW = "ctid";
-  }
 
-  /**
-   * @param columns in lower case, and in the order in which an insert takes them
-   * @param programs all that a write sets off: triggers, rules, defaults, checks and policies
-   * @param view its query if it is one, which is "" if the account may not read it
-   * @param outlines for it and each of its partitions, a text that changes with the keys, triggers
-   *     and rules. Only {@link #askWritten} needs them
-   */
-  record Table(
-      Name name,
-      List<String> columns,
-      List<Key> keys,
-      List<Routine> programs,
-      Optional<String> view,
-      Map<Name, String> outlines) {
-    public Table(
-        Name name,
-        List<String> columns,
-        List<Key> keys,
-        List<Routine> programs,
-        Optional<String> view) {
-      this(name, columns, keys, programs, view, Map.of());
-    }
-
-    Table withoutPrograms() {
-      return new Table(name, columns, keys, List.of(), view, outlines);
+    static List<String> deferrableAmong(Collection<Key> keys) {
+      return keys.stream().map(Key::deferrable).filter(it -> !it.isEmpty()).toList();
     }
   }
 
   /**
-   * @param body empty if the account may not read it, or if it is not SQL
-   * @param mayAlterRow not if it is known to be a trigger whose result the server ignores
+   * @param code names all of the department's that a write runs: triggers, rules, policies, the
+   *     functions of defaults and checks, and the table itself if it is a view
+   * @param outlines for it and each of its partitions, a text that changes with the keys and the
+   *     code. Only {@link #askWritten} needs them
    */
-  record Routine(Name name, List<String> parameters, String body, boolean mayAlterRow) {
-    /** How a row policy's name begins. A query sets that off too. */
-    public static final String POLICY = "the policy ";
-
-    public Routine(Name name, List<String> parameters, String body) {
-      this(name, parameters, body, true);
-    }
-
-    boolean isPolicy() {
-      return name.name().startsWith(POLICY);
-    }
-  }
+  record Table(Name name, List<Key> keys, List<String> code, Map<Name, String> outlines) {}
 
   interface WrittenCheck {
     void check(Map<Name, String> outlines) throws SQLException;
   }
 
-  /**
-   * Every table that the name may stand for.
-   *
-   * @param home the schema of the program in which the name stands, or empty for a statement
-   */
-  List<Table> tables(Connection connection, Name name, String home) throws SQLException;
-
-  /** The same for those of the department's routines that can touch tables. */
-  List<Routine> routines(Connection connection, List<Name> names, String home) throws SQLException;
+  /** Every table that the name may stand for. */
+  List<Table> tables(Connection connection, Name name) throws SQLException;
 
   /** The foreign keys that refer to the table, unless {@link #tables} gives those too. */
   default List<Key> keysTo(Connection connection, Name parent) throws SQLException {
@@ -116,19 +83,9 @@ public interface KeyCatalogue {
     return List.of();
   }
 
-  /** Whether a program can use a table that {@link #tables} does not give. */
-  default boolean mayHideTables() {
-    return false;
-  }
-
   /** If not, a foreign key may lead to or from a table of which nothing is told. */
   default boolean showsAllKeys(Connection connection) throws SQLException {
     return true;
-  }
-
-  /** Whether that routine, trigger or view can call one that {@link #routines} does not give. */
-  default boolean mayCallUnseen(Connection connection, Name program) throws SQLException {
-    return false;
   }
 
   /** Whether a key refused the write, because of another row. */
@@ -144,6 +101,11 @@ public interface KeyCatalogue {
 
   /** The table whose unique or exclusion key refused a write. */
   default Optional<Name> tableOfDuplicate(SQLException failure) {
+    return Optional.empty();
+  }
+
+  /** The table whose key of any kind refused a write, where keys can be deferred. */
+  default Optional<Name> tableOfConflict(SQLException failure) {
     return Optional.empty();
   }
 

@@ -1,12 +1,18 @@
 package io.fencepost.targets.jdbc.ties;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.protocol.MappedList;
+import io.fencepost.protocol.Write;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.jdbc.Dialect;
 import io.fencepost.targets.jdbc.FailureKind;
 import io.fencepost.targets.jdbc.ties.KeyCatalogue.Name;
+import io.fencepost.targets.jdbc.values.Fields;
+import io.fencepost.targets.jdbc.values.FlatFields;
+import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,6 +21,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +42,8 @@ public final class KnownTies {
   private final Dialect dialect;
   private final KeyCatalogue catalogue;
   private final Backstop backstop;
-  private final List<SqlSketch.Written> own = new ArrayList<>();
-  private final List<String> statements;
+  private final Deferral deferral;
+  private final List<OwnTable> own = new ArrayList<>();
   private final JdbcOptions options;
   private final Declarations declarations;
   private volatile @Nullable Known known;
@@ -46,14 +54,14 @@ public final class KnownTies {
     this.dialect = dialect;
     catalogue = dialect.inspector().keys();
     backstop = new Backstop(catalogue, DatabaseSpec.fenceTable(options));
-    own.add(SqlSketch.Written.byKey(DatabaseSpec.fenceTable(options), "entity", Set.of()));
+    deferral = new Deferral(catalogue);
+    own.add(OwnTable.of(DatabaseSpec.fenceTable(options), "entity", Set.of()));
     if (options.hasColumns()) {
       ColumnMapping mapping = options.getColumns();
       own.add(
-          SqlSketch.Written.byKey(
-              mapping.getTable(), mapping.getKeyColumn(), mapping.getFieldsMap().keySet()));
+          OwnTable.of(mapping.getTable(), mapping.getKeyColumn(), mapping.getFieldsMap().keySet()));
+      MappedList.allOf(mapping).forEach(list -> own.add(OwnTable.of(list)));
     }
-    statements = List.of(options.getStatements().getWrite(), options.getStatements().getDelete());
     this.options = options;
     declarations = new Declarations(options);
   }
@@ -115,6 +123,10 @@ public final class KnownTies {
     return backstop;
   }
 
+  public Deferral deferral() {
+    return deferral;
+  }
+
   /** If so, a time-out that names no row was in that queue, whatever other table is locked. */
   public boolean hasQueueForRow(Connection connection, Ties ties) throws SQLException {
     return catalogue.hasQueueForRow(connection, backstop.namesOfWritten(ties));
@@ -123,7 +135,7 @@ public final class KnownTies {
   /** What is tied, what that costs, and the declarations that would lift it. */
   public List<Finding> check(Connection connection) throws SQLException {
     Ties ties = search(connection, Map.of());
-    return ties.findings(tyingFields(ties));
+    return new Advice(ties, options, this::tyingFields).findings();
   }
 
   /** A catalogue that is kept from this account stops no delivery. */
@@ -131,9 +143,7 @@ public final class KnownTies {
     try {
       Ties found =
           backstop.complete(
-              new TieSearch(catalogue, connection, declarations)
-                  .run(own, statements, options.getEventsMap().values()),
-              unforeseen);
+              new KeySearch(catalogue, connection, declarations, own).run(), unforeseen);
       return isCodeDeclared() ? found.withoutDoubts() : found;
     } catch (SQLException failure) {
       if (dialect.troubleOf(failure) == FailureKind.LOST_CONNECTION) {
@@ -145,12 +155,45 @@ public final class KnownTies {
 
   /** Empty if any update may be tied to any other. */
   public Optional<TyingFields> tyingFields(Ties ties) {
-    return ties.tying()
+    return ties.tyingColumns()
         .filter(
-            tying ->
+            columns ->
                 ties.doubts().isEmpty()
                     && (!options.hasStatements() || declarations.haveExceptions()))
-        .flatMap(tying -> TyingFields.of(tying, options));
+        .flatMap(columns -> TyingFields.of(columns, options));
+  }
+
+  /** The entities whose keys a part has in the columns of foreign keys. It is only a hint. */
+  public Function<Write, List<String>> referredToBy(Ties ties) {
+    ColumnMapping mapping = options.getColumns();
+    List<JsonPointer> fields = new ArrayList<>();
+    mapping
+        .getFieldsMap()
+        .forEach(
+            (column, field) -> {
+              if (ties.between().stream()
+                  .filter(key -> key.parent() != null)
+                  .anyMatch(key -> key.columns().stream().anyMatch(column::equalsIgnoreCase))) {
+                fields.add(Fields.pointer(field));
+              }
+            });
+    return write -> {
+      try {
+        return FlatFields.of(write.getValue().toStringUtf8(), fields).stream()
+            .filter(key -> !key.isNull())
+            .map(key -> mapping.getKeyPrefix() + key.asText())
+            .toList();
+      } catch (RejectedValue unreadable) {
+        return List.of();
+      }
+    };
+  }
+
+  /** Tells the writes whose events are tied to nothing. A declared field may tie through them. */
+  public Predicate<Write> untiedEvents(Ties ties) {
+    Optional<TyingFields> tying =
+        tyingFields(ties).filter(it -> options.getTyingFieldsCount() == 0);
+    return write -> tying.isPresent() && !tying.get().tiesWhateverTheRow(write);
   }
 
   /** The tables may be others by the time that the database is back. */

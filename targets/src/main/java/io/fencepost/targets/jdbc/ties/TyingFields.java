@@ -11,6 +11,8 @@ import com.google.protobuf.ByteString;
 import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.JdbcOptions;
+import io.fencepost.protocol.MappedColumns;
+import io.fencepost.protocol.MappedList;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.RowChanges;
 import io.fencepost.targets.jdbc.WriteStrategy;
@@ -36,23 +38,28 @@ import org.jspecify.annotations.Nullable;
  * @param anyRowTies whether it matters that a row exists, although those fields are null
  * @param tiedEvents their types
  * @param areInRows whether {@link WriteStrategy#read} shows the fields
+ * @param lists a field may be a {@linkplain MappedList#pathOf path} through one of these
  */
 public record TyingFields(
-    List<JsonPointer> fields, boolean anyRowTies, Set<String> tiedEvents, boolean areInRows) {
+    List<JsonPointer> fields,
+    boolean anyRowTies,
+    Set<String> tiedEvents,
+    boolean areInRows,
+    List<MappedList> lists) {
   private static final int ROWS_AT_ONCE = 256;
 
   /**
    * Empty if one of the columns gets its value from elsewhere, as a generated one does, and the
    * operator has not named the fields behind it.
    */
-  static Optional<TyingFields> of(Ties.Tying found, JdbcOptions options) {
+  static Optional<TyingFields> of(Set<String> columns, JdbcOptions options) {
     ColumnMapping mapping = options.getColumns();
     Set<JsonPointer> fields = new LinkedHashSet<>();
     options.getTyingFieldsList().forEach(field -> fields.add(Fields.pointer(field)));
     boolean anyRowTies = false;
-    for (String column : found.columns()) {
+    for (String column : columns) {
       List<JsonPointer> mapped =
-          mapping.getFieldsMap().entrySet().stream()
+          MappedColumns.fieldsOf(mapping).entrySet().stream()
               .filter(it -> it.getKey().equalsIgnoreCase(column))
               .map(it -> Fields.pointer(it.getValue()))
               .toList();
@@ -67,11 +74,14 @@ public record TyingFields(
         anyRowTies = true;
       }
     }
-    Set<String> tiedEvents =
-        Set.copyOf(
-            found.byAllEvents() ? options.getEventsMap().keySet() : options.getTiedEventsList());
+    Set<String> tiedEvents = Set.copyOf(options.getTiedEventsList());
     return Optional.of(
-        new TyingFields(List.copyOf(fields), anyRowTies, tiedEvents, !options.hasStatements()));
+        new TyingFields(
+            List.copyOf(fields),
+            anyRowTies,
+            tiedEvents,
+            !options.hasStatements(),
+            MappedList.allOf(mapping)));
   }
 
   /** It follows "Updates that". */
@@ -91,7 +101,13 @@ public record TyingFields(
   public boolean tiesWhateverTheRow(Write write) {
     return write.getKind() == Write.Kind.RESTORE
         || write.getKind() == Write.Kind.UPDATE && write.getValue().isEmpty()
-        || write.getEventsList().stream().anyMatch(event -> tiedEvents.contains(event.getType()));
+        || !tiedEvents.isEmpty()
+            && write.getEventsList().stream().anyMatch(it -> tiedEvents.contains(it.getType()));
+  }
+
+  /** Whether it is tied for being its entity's first, unless it is a repeat. */
+  public boolean addsTyingRow(Write write) {
+    return anyRowTies && write.getFirst() && write.getKind() == Write.Kind.UPDATE;
   }
 
   /**
@@ -101,13 +117,15 @@ public record TyingFields(
     if (tiesWhateverTheRow(write) || write.getKind() == Write.Kind.TOKEN_ONLY) {
       return tiesWhateverTheRow(write);
     }
+    return before == null || !areAlike(before, write.getValue());
+  }
+
+  /** Whether there is an earlier part, and the later one has its fields. */
+  boolean areAlike(ByteString earlier, ByteString later) {
     try {
-      return before == null
-          || before.isEmpty()
-          || !fields.isEmpty()
-              && !Fields.split(before, fields).equals(Fields.split(write.getValue(), fields));
+      return !earlier.isEmpty() && (fields.isEmpty() || valuesOf(earlier).equals(valuesOf(later)));
     } catch (RejectedValue unreadable) {
-      return true;
+      return false;
     }
   }
 
@@ -159,22 +177,41 @@ public record TyingFields(
     return untied;
   }
 
+  private List<JsonNode> valuesOf(ByteString part) throws RejectedValue {
+    JsonNode whole = Fields.parse(part.toStringUtf8());
+    List<JsonNode> values = new ArrayList<>();
+    for (JsonPointer field : fields) {
+      Optional<MappedList> list = listOf(field);
+      values.add(list.isPresent() ? list.get().at(whole, field) : Fields.at(whole, field));
+    }
+    return values;
+  }
+
+  private Optional<MappedList> listOf(JsonPointer field) {
+    return lists.stream().filter(list -> list.hasPath(field)).findFirst();
+  }
+
   private boolean agree(ByteString part, ByteString before, WriteStrategy strategy) {
     if (!areInRows) {
       return fields.isEmpty() && !anyRowTies;
     }
     try {
-      List<JsonNode> values = Fields.split(part, fields);
+      List<JsonNode> values = valuesOf(part);
       if (before.isEmpty()) {
         return !anyRowTies && values.stream().allMatch(JsonNode::isNull);
       }
-      if (values.equals(Fields.split(before, fields))) {
+      List<JsonNode> earlier = valuesOf(before);
+      if (values.equals(earlier)) {
         return true;
       }
       // A row may spell the same value in another way.
       JsonNode changed = Fields.parse(before.toStringUtf8());
       for (int i = 0; i < fields.size(); i++) {
-        changed = Fields.with(changed, fields.get(i), values.get(i));
+        if (listOf(fields.get(i)).isEmpty()) {
+          changed = Fields.with(changed, fields.get(i), values.get(i));
+        } else if (!values.get(i).equals(earlier.get(i))) {
+          return false;
+        }
       }
       return strategy.matches(ByteString.copyFromUtf8(changed.toString()), before);
     } catch (RejectedValue unreadable) {

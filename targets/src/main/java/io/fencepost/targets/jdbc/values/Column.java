@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc.values;
 
 import java.sql.SQLException;
+import java.util.Optional;
 
 /** A mapped column, whose type is one that Fencepost knows how to keep exactly. */
 public interface Column {
@@ -26,6 +27,16 @@ public interface Column {
    * unchanged.
    */
   boolean isIrreplaceable();
+
+  /** Empty if nothing is sure to be beyond it. */
+  default Optional<ColumnRule> rule(String field) {
+    return ColumnRule.of(this, name(), field);
+  }
+
+  /** Whether its rule takes an array or an object as a tree, and not as its text. */
+  default boolean needsTree() {
+    return false;
+  }
 
   /**
    * It is about the table and not about one update, so it is no {@link RejectedValue}, and parks

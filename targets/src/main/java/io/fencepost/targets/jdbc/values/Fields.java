@@ -92,7 +92,7 @@ public final class Fields {
   }
 
   /** An absent field is null. */
-  static JsonNode at(JsonNode part, JsonPointer field) throws RejectedValue {
+  public static JsonNode at(JsonNode part, JsonPointer field) throws RejectedValue {
     JsonNode found = part.at(field);
     return found.isMissingNode() ? NullNode.getInstance() : requireUnicode(found, field);
   }
@@ -122,8 +122,10 @@ public final class Fields {
       throws RejectedValue {
     JsonNode whole = parse(part.toStringUtf8());
     List<JsonNode> values = new ArrayList<>();
-    for (JsonPointer field : fields) {
-      values.add(at(whole, field));
+    for (int i = 0; i < fields.size(); i++) {
+      // Each column of a child table has the same list.
+      boolean isRepeated = i > 0 && fields.get(i).equals(fields.get(i - 1));
+      values.add(isRepeated ? values.get(i - 1) : at(whole, fields.get(i)));
     }
     return values;
   }
@@ -145,9 +147,23 @@ public final class Fields {
     return part;
   }
 
+  /** The same, where no field lies within another. */
+  public static JsonNode joinApart(List<JsonPointer> fields, List<JsonNode> values) {
+    JsonNode whole = NODES.objectNode();
+    for (int i = 0; i < fields.size(); i++) {
+      whole = with(whole, fields.get(i), values.get(i), MAX_NULLS);
+    }
+    return whole;
+  }
+
   /** A string without its quotes, and anything else as JSON. */
   public static @Nullable String text(JsonNode value) {
     return value.isNull() ? null : value.isContainerNode() ? value.toString() : value.asText();
+  }
+
+  /** An array or an object becomes its text, as in {@link FlatFields}. */
+  public static JsonNode flat(JsonNode value) {
+    return value.isContainerNode() ? NODES.textNode(value.toString()) : value;
   }
 
   /** A text column that has other fields within it was given an object or an array. */

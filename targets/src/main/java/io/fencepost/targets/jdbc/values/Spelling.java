@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import io.fencepost.targets.jdbc.values.ValueForm.Scalar;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -47,6 +48,9 @@ public final class Spelling {
     if (value.isNull()) {
       return null;
     }
+    if (form instanceof ValueForm.OfList column && !value.isMissingNode()) {
+      return ofCells(column, value, other);
+    }
     if (form instanceof ValueForm.ArrayOf array && value.isArray()) {
       StringJoiner elements = new StringJoiner("", "[", "]");
       value.forEach(
@@ -73,6 +77,20 @@ public final class Spelling {
     return other.spell(form, value).orElseGet(() -> ofScalar(form, value));
   }
 
+  /** Without any cell it is NULL, like a column that has never been written. */
+  private static @Nullable String ofCells(ValueForm.OfList column, JsonNode list, OfScalar other) {
+    StringBuilder cells = new StringBuilder();
+    try {
+      column.forEachCell(
+          list,
+          (key, cell) ->
+              cells.append(framed(key)).append(framed(of(column.ofCells(), cell, other))));
+    } catch (RejectedValue noList) {
+      return "no list";
+    }
+    return cells.isEmpty() ? null : cells.toString();
+  }
+
   static String ofJson(Object json) {
     return "json " + json;
   }
@@ -92,7 +110,11 @@ public final class Spelling {
 
   /** BigDecimal would take seconds to strip a hundred thousand zeros. */
   private static String shortest(BigDecimal number) {
-    String digits = number.unscaledValue().toString();
+    BigInteger unscaled = number.unscaledValue();
+    String digits =
+        unscaled.bitLength() < Long.SIZE
+            ? Long.toString(unscaled.longValue())
+            : unscaled.toString();
     String kept = CharMatcher.is('0').trimTrailingFrom(digits);
     long exponent = (long) digits.length() - kept.length() - number.scale();
     return number.signum() == 0 ? "0" : kept + "e" + exponent;

@@ -10,6 +10,7 @@ import io.fencepost.targets.jdbc.mariadb.MariaDb;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -48,6 +49,14 @@ public interface ValueForm {
    */
   default boolean holdsLettersOf(JsonNode field, JsonNode held) {
     return false;
+  }
+
+  /** One column in all the rows that a list stands for. */
+  interface OfList extends ValueForm {
+    ValueForm ofCells();
+
+    /** Gives each cell that is not null with its row's key, in an order that the keys decide. */
+    void forEachCell(JsonNode list, BiConsumer<String, JsonNode> action) throws RejectedValue;
   }
 
   enum Scalar implements ValueForm {

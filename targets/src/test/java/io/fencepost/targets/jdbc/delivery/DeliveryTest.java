@@ -46,7 +46,8 @@ class DeliveryTest extends OnEachServer {
   @Test
   void aTriggerSeesEveryWriteOnceAndInOrderWhileCouriersRaceFromTheFirstUse() throws SQLException {
     List<String> deadlocksBefore = deadlocksOnPostgres();
-    List<Target> couriers = Stream.generate(() -> connect("{}")).limit(4).toList();
+    List<Target> couriers =
+        Stream.generate(() -> connect("{independent_entities: true}")).limit(4).toList();
     couriers.stream().map(each -> each.apply(List.of())).toList().forEach(CompletableFuture::join);
     server.execute("CREATE TABLE audit (n SERIAL, entity text, token bigint)");
     addTrigger(

@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class PrecedenceTest extends OnEachServer {
   private static final String MAPPED =
       "{columns: {table: stays, key_column: id, fields: {bed: bed, pulse: pulse}}}";
+  private static final String DECLARED = "{independent_entities: true, " + MAPPED.substring(1);
 
   private final Map<String, Long> tokens = new HashMap<>();
   private long lastToken;
@@ -50,7 +51,7 @@ class PrecedenceTest extends OnEachServer {
   void aValidHistoryArrivesWholeWhateverIsLockedOrFailsAtEachCall() throws SQLException {
     server.execute("CREATE TABLE faulty (id varchar(9))");
     failWhile("stays", "EXISTS (SELECT 1 FROM faulty WHERE id IN (NEW.id, 'all'))");
-    Target target = connect(MAPPED);
+    Target target = connect(DECLARED);
     Random random = new Random(1);
     List<String> patients = List.of("a", "b", "c", "d", "e", "f");
     patients.forEach(patient -> offer(target, move(patient, null)));
@@ -102,7 +103,7 @@ class PrecedenceTest extends OnEachServer {
   @Test
   void anUpdateThatKeepsFailingHoldsWhatMayBeTiedToItAndNothingElse() throws InterruptedException {
     failWhile("stays", "NEW.id = 'poison'");
-    Target target = connect(MAPPED);
+    Target target = connect(DECLARED);
     offer(target, move("z", 3));
     List<Write> batch = List.of(move("poison", 1), move("y", 2), move("z", 3));
     List<Answer> answers = List.of();
@@ -168,7 +169,7 @@ class PrecedenceTest extends OnEachServer {
   void anUpdateThatFailsInAQuietDatabaseIsToldFromAnOutage() throws InterruptedException {
     server.execute("ALTER TABLE stays DROP CONSTRAINT one_a_bed");
     failWhile("stays", "NEW.id = 'poison'");
-    Target target = connect(MAPPED);
+    Target target = connect(DECLARED);
     offer(target, move("x", 1));
     List<Write> alone = List.of(move("poison", 2).toBuilder().clearCommittedUs().build());
     List<Answer> answers = List.of();

@@ -64,61 +64,37 @@ class TiesTest extends OnEachServer {
   }
 
   @Test
-  void aTriggerIsFollowed() {
+  void anAuditTriggerTiesEverythingUntilItIsDeclared() {
     server.execute(
-        "CREATE TABLE stays (id int PRIMARY KEY, bed varchar(9))",
-        "CREATE TABLE beds (name varchar(9) PRIMARY KEY, patient int)");
-    addTrigger("stays", "DELETE FROM beds WHERE patient = NEW.id");
-    assertThat(found(MAPPED)).startsWith("WARNING").contains("of beds (name)");
-  }
-
-  @Test
-  void anAuditTriggerTiesNothing() {
-    server.execute(
-        "CREATE TABLE stays (id int PRIMARY KEY, bed varchar(9))",
-        "CREATE TABLE audit (n serial PRIMARY KEY, who int, FOREIGN KEY (who) REFERENCES stays (id))");
+        "CREATE TABLE stays (id int PRIMARY KEY, bed varchar(9))", "CREATE TABLE audit (who int)");
     addTrigger("stays", "INSERT INTO audit (who) VALUES (NEW.id)");
-    assertThat(found(MAPPED)).isEmpty();
-  }
-
-  @Test
-  void aStatementsOwnKeyIsTheColumnThatGetsTheEntity() {
-    server.execute("CREATE TABLE stays (id varchar(9) PRIMARY KEY, bed varchar(9))");
-    String upsert =
-        "INSERT INTO stays (bed, id) VALUES (:value.bed, substr(:entity, 2)) "
-            + server.either(
-                "ON CONFLICT (id) DO UPDATE SET bed = excluded.bed",
-                "ON DUPLICATE KEY UPDATE bed = VALUES(bed)");
-    assertThat(found(writing(upsert)))
+    assertThat(found(MAPPED))
         .startsWith("WARNING")
-        .contains("does more to stays than add rows", "add \"independent_entities\": true");
-    assertThat(found(declared(upsert))).isEmpty();
-    String byPlace =
-        upsert.replace(
-            "(bed, id) VALUES (:value.bed, substr(:entity, 2))", "VALUES (:entity, :value.bed)");
-    assertThat(found(declared(byPlace))).isEmpty();
-    assertThat(found(declared("UPDATE stays SET id = :value.bed WHERE bed = :entity")))
-        .contains("of stays (id)");
+        .contains(
+            server.either("(the trigger fire)", "(the trigger on_INSERT, the trigger on_UPDATE)"))
+        .contains("all updates in the order of their commits, through one connection")
+        .contains("\"independent_entities\": true. Then all updates go side by side.");
+    assertThat(found("{independent_entities: true, " + MAPPED.substring(1)))
+        .startsWith("GOOD The options vouch")
+        .contains("does not see the keys of the tables that code writes");
   }
 
   @Test
-  void rowsThatOnlyGrowFreeNothing() {
-    server.execute("CREATE TABLE orders (number varchar(9) PRIMARY KEY, who varchar(9))");
-    assertThat(found(writing("INSERT INTO orders (number, who) VALUES (:value.n, :entity)")))
-        .isEmpty();
+  void theKeysBehindOwnStatementsCountByTheFieldsThatAreNamed() {
+    server.execute("CREATE TABLE stays (id varchar(9) PRIMARY KEY, bed varchar(9) UNIQUE)");
+    String own = "statements: {write: 'UPDATE stays SET bed = :value.bed WHERE id = :entity'}}";
+    assertThat(found("{" + own)).contains("(its own statements)", "\"tying_fields\"");
+    assertThat(found("{tying_fields: [bed], " + own))
+        .contains("Updates that change /bed, or delete a part go in the order");
   }
 
   @Test
-  void aProcedureIsFollowedWithItsParameters() {
-    String body =
-        "BEGIN DELETE FROM stays WHERE id = who; INSERT INTO stays VALUES (who, place); END";
+  void aKeyOfAColumnThatNoFieldGivesTiesEverythingUntilItsFieldsAreNamed() {
     server.execute(
-        "CREATE TABLE stays (id varchar(9) PRIMARY KEY, bed varchar(9))",
-        "CREATE PROCEDURE admit(place varchar(9), who varchar(9)) "
-            + server.either("LANGUAGE plpgsql AS $$ " + body + " $$", body));
-    assertThat(found(declared("CALL admit(:value.bed, :entity)"))).isEmpty();
-    server.execute("CREATE UNIQUE INDEX one_a_bed ON stays (bed)");
-    assertThat(found(declared("CALL admit(:value.bed, :entity)"))).contains("one_a_bed");
+        "CREATE TABLE stays (id int PRIMARY KEY, bed varchar(9), place varchar(9) GENERATED ALWAYS AS (upper(bed)) STORED UNIQUE)");
+    assertThat(found(MAPPED)).contains("all updates in the order", "\"tying_fields\"");
+    assertThat(found("{tying_fields: [bed], " + MAPPED.substring(1)))
+        .contains("Updates that change /bed, or add or delete a row go in the order");
   }
 
   @Test
@@ -130,29 +106,25 @@ class TiesTest extends OnEachServer {
         ", events: {note: 'INSERT INTO notes VALUES (:entity)'}" + MAPPED.replaceFirst("\\{", ", ");
 
     assertThat(found("{connections: 8" + withEvent))
-        .contains(
-            "Updates that change /bed, or have the event note, or delete a part go in the order")
+        .contains("(the event note)", "all updates in the order of their commits")
+        .contains("Then only updates that change /bed, or delete a part keep their order.")
         .contains("\"independent_entities\": true", "\"independent_keys\": [\"stays.one_a_bed\"]");
     assertThat(found("{independent_entities: true" + withEvent))
         .contains("Updates that change /bed, or delete a part go")
         .doesNotContain("independent_entities");
-    assertThat(found("{independent_keys: ['stays.one_a_bed']" + withEvent)).isEmpty();
+    assertThat(found("{tied_events: [note]" + withEvent))
+        .contains("Updates that change /bed, or have the event note, or delete a part go");
+    String lifted = "independent_keys: ['stays.one_a_bed']" + withEvent;
+    assertThat(found("{" + lifted)).contains("(the event note)").doesNotContain("one_a_bed");
+    assertThat(found("{independent_entities: true, " + lifted)).doesNotContain("WARNING");
   }
 
   @Test
-  void aViewIsFollowed() {
+  void aViewIsCode() {
     server.execute(
         "CREATE TABLE kept (id int PRIMARY KEY, bed varchar(9), CONSTRAINT one_a_bed UNIQUE (bed))",
         "CREATE VIEW stays AS SELECT id, bed FROM kept");
-    assertThat(found(MAPPED)).contains("by the unique key one_a_bed of kept (bed). ");
-  }
-
-  private static String writing(String statement) {
-    return "{statements: {write: '%s'}}".formatted(statement);
-  }
-
-  private static String declared(String statement) {
-    return "{independent_entities: true, " + writing(statement).substring(1);
+    assertThat(found(MAPPED)).contains("(the view stays)", "all updates in the order");
   }
 
   private String found(String options) {
