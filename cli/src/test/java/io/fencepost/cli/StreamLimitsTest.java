@@ -3,6 +3,7 @@ package io.fencepost.cli;
 import static io.fencepost.cli.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.node.status.ClusterStatus.Shard;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.Lock;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -61,9 +63,13 @@ abstract class StreamLimitsTest {
     for (int entity = 1; entity < 5; entity++) {
       http.lock("hot%2F" + entity);
     }
-    for (int id = 0; id < 100_000; id++) {
-      send(
-          Request.newBuilder().setId(id + 2).setEntity("hot/" + id / 20_000).setLock(PATIENT_LOCK));
+    // A shard that is behind for a second refuses what it has not begun, so these come in parts.
+    for (int waiting = 0; waiting < 20_000; waiting += 1_000) {
+      IntStream.range(waiting + 2, waiting + 1_002).forEach(id -> waitFor("hot/0", id));
+      awaitWaiters(waiting + 1_000);
+    }
+    for (int id = 20_000; id < 100_000; id++) {
+      waitFor("hot/" + id / 20_000, id + 2);
     }
     send(
         Request.newBuilder()
@@ -75,6 +81,26 @@ abstract class StreamLimitsTest {
     assertThat(responses.stream().filter(Response::hasFailure))
         .isNotEmpty()
         .allMatch(it -> it.getFailure().getCode() == Code.BUSY && it.getId() >= 20_002);
+  }
+
+  private void waitFor(String entity, long id) {
+    send(Request.newBuilder().setId(id).setEntity(entity).setLock(PATIENT_LOCK));
+  }
+
+  /** Asks again for those whom a stall has had refused. No other refusal is excused. */
+  private void awaitWaiters(int count) {
+    eventually()
+        .pollInterval(Duration.ofMillis(10))
+        .until(
+            () -> {
+              for (Response answer = responses.poll(); answer != null; answer = responses.poll()) {
+                if (!answer.hasLeaderChanged()) {
+                  assertThat(answer.getFailure().getOverloaded()).as("%s", answer).isTrue();
+                  waitFor("hot/0", answer.getId());
+                }
+              }
+              return CLUSTER.status().shards().stream().mapToLong(Shard::waiters).sum() == count;
+            });
   }
 
   @Test

@@ -176,7 +176,7 @@ class ChangedRowTest extends OnEachServer {
       server.execute("INSERT INTO t (id, phone, visits) VALUES (%d, '555', 0)".formatted(id));
       List<Write> batch = List.of(replacing(visit(id, 1)), visit(id, 2), visit(id, 3));
       List<CompletableFuture<List<Answer>>> calls =
-          couriers.stream().map(it -> it.apply(batch)).toList();
+          couriers.stream().map(it -> new Offers().deliver(it, batch)).toList();
       calls.forEach(
           it -> assertThat(it.join()).extracting(Answer::getVerdict).isSubsetOf(APPLIED, STALE));
     }

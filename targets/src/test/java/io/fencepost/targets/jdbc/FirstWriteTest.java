@@ -62,7 +62,7 @@ class FirstWriteTest extends OnEachServer {
       List<Write> batch =
           IntStream.of(0, 1 + round).mapToObj(id -> first(write("" + id, 1, 0))).toList();
       List<CompletableFuture<List<Answer>>> calls =
-          couriers.stream().map(courier -> courier.apply(batch)).toList();
+          couriers.stream().map(courier -> new Offers().deliver(courier, batch)).toList();
       for (CompletableFuture<List<Answer>> call : calls) {
         assertThat(call.join().get(0).getVerdict()).isEqualTo(UNADOPTED);
         assertThat(call.join().get(1).getVerdict()).isIn(APPLIED, STALE);

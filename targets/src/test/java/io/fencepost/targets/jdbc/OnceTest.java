@@ -340,7 +340,7 @@ class OnceTest extends OnEachServer {
   private void offerAtOnce(String options, Write... writes) {
     List<Target> rivals = Stream.generate(() -> connect(options)).limit(4).toList();
     rivals.forEach(rival -> offer(rival));
-    var calls = rivals.stream().map(rival -> rival.apply(List.of(writes))).toList();
+    var calls = rivals.stream().map(rival -> new Offers().deliver(rival, List.of(writes))).toList();
     assertThat(calls.stream().flatMap(call -> call.join().stream()))
         .extracting(Answer::getVerdict)
         .isSubsetOf(APPLIED, STALE);

@@ -1,5 +1,7 @@
 package io.fencepost.targets.jdbc;
 
+import static org.awaitility.Awaitility.await;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fencepost.protocol.Database;
@@ -8,6 +10,7 @@ import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
 import io.fencepost.targets.jdbc.mariadb.MariaDb;
 import io.fencepost.targets.jdbc.postgres.Postgres;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.testbed.DatabaseServer;
 import java.io.IOException;
@@ -16,8 +19,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.awaitility.core.ConditionFactory;
 import org.jspecify.annotations.Nullable;
 
 /** One real server of each kind, which all the tests of this package share. */
@@ -55,7 +61,25 @@ public enum Server {
 
   public void empty() {
     start();
-    execute(emptying);
+    ConditionFactory soon =
+        await().pollInSameThread().pollDelay(Duration.ZERO).atMost(Duration.ofMinutes(1));
+    soon.until(() -> !isAnyCallUnderWay());
+    // The server may still be running what a session sent before it was cut.
+    soon.ignoreExceptionsMatching(Server::isDeadlock).untilAsserted(() -> execute(emptying));
+  }
+
+  private static boolean isDeadlock(Throwable failure) {
+    return failure.getCause() instanceof SQLException sql && "40P01".equals(sql.getSQLState());
+  }
+
+  /**
+   * A target that is closed does not wait for its calls. One that is left could deadlock with the
+   * emptying, or make its tables anew and write into the next test's database.
+   */
+  private static boolean isAnyCallUnderWay() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.getClassName().startsWith(DatabaseCalls.class.getName()));
   }
 
   public void execute(String... statements) {

@@ -45,6 +45,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
   private static final Duration EXIT_LIMIT = Duration.ofSeconds(20);
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(60);
+  private static final Duration HAND_BACK_LIMIT = Duration.ofSeconds(30);
 
   private final ClusterFolder folder;
   private final Function<String, Map<String, String>> environment;
@@ -202,9 +203,13 @@ public final class LocalCluster implements AutoCloseable {
         awaitUp(process, folder.read());
       }
       beforeFounding.run();
+      boolean isNew = Files.exists(folder.arguments(ClusterSetup.INIT));
       foundIfNew();
       awaitReady();
       awaitCaughtUp();
+      if (isNew) {
+        awaitHandBacks();
+      }
     } catch (RuntimeException e) {
       List<String> started = missing.stream().map(ClusterProcess::name).toList();
       kill(select(process -> started.contains(process.name())));
@@ -317,6 +322,19 @@ public final class LocalCluster implements AutoCloseable {
     for (ClusterProcess node : select(process -> process.isNode() && isRunning(process))) {
       await(node.name(), "catch up", List.of(node), () -> Probes.hasCaughtUp(node));
     }
+  }
+
+  /**
+   * Waits until each shard is led by its first replica. One that came late asks for the lead some
+   * seconds afterwards, which voids the shard's grants. An unfit one never does, so this gives up.
+   */
+  private void awaitHandBacks() {
+    Polling.until(
+        HAND_BACK_LIMIT,
+        () ->
+            nodes().stream()
+                .filter(this::isRunning)
+                .allMatch(node -> Probes.leadsItsShards(node, charter())));
   }
 
   /** {@code /v1/status}, from the first node that answers. Empty if none does just now. */

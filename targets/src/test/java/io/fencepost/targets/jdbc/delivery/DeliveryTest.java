@@ -2,7 +2,6 @@ package io.fencepost.targets.jdbc.delivery;
 
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.protocol.Answer.Verdict.CONFLICT;
-import static io.fencepost.protocol.Answer.Verdict.FAILED;
 import static io.fencepost.protocol.Answer.Verdict.GAP;
 import static io.fencepost.protocol.Answer.Verdict.REJECTED;
 import static io.fencepost.protocol.Answer.Verdict.STALE;
@@ -13,11 +12,13 @@ import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import com.google.common.collect.Sets;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Finding.Level;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.Offers;
 import io.fencepost.targets.jdbc.OnEachServer;
 import io.fencepost.targets.jdbc.Server;
 import java.sql.SQLException;
@@ -26,8 +27,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -39,6 +42,8 @@ class DeliveryTest extends OnEachServer {
   private static final String MAPPED =
       "{columns: {table: beds, key_column: id, fields: {bed: bed}}}";
 
+  private final Offers offers = new Offers();
+
   DeliveryTest(Server server) {
     super(server);
   }
@@ -48,11 +53,12 @@ class DeliveryTest extends OnEachServer {
     List<String> deadlocksBefore = deadlocksOnPostgres();
     List<Target> couriers =
         Stream.generate(() -> connect("{independent_entities: true}")).limit(4).toList();
-    couriers.stream().map(each -> each.apply(List.of())).toList().forEach(CompletableFuture::join);
+    couriers.stream().map(Offers::touch).toList().forEach(CompletableFuture::join);
     server.execute("CREATE TABLE audit (n SERIAL, entity text, token bigint)");
     addTrigger(
         "fencepost_parts", "INSERT INTO audit (entity, token) VALUES (NEW.entity, NEW.token)");
     Random random = new Random(1);
+    List<Write> offered = new ArrayList<>();
     List<CompletableFuture<List<Answer>>> calls = new ArrayList<>();
     for (int call = 0; call < 64; call++) {
       List<Write> batch = new ArrayList<>();
@@ -61,7 +67,8 @@ class DeliveryTest extends OnEachServer {
           batch.add(write("e" + entity, token, token - 1));
         }
       }
-      calls.add(deliver(couriers.get(call % 4), batch));
+      offered.addAll(batch);
+      calls.add(offers.deliver(couriers.get(call % 4), batch));
     }
     List<Answer> answers = calls.stream().flatMap(call -> call.join().stream()).toList();
     assertThat(answers).extracting(Answer::getVerdict).isSubsetOf(APPLIED, STALE);
@@ -70,7 +77,16 @@ class DeliveryTest extends OnEachServer {
     for (String line : audit) {
       assertThat(line).endsWith(" " + seen.merge(line.split(" ", -1)[0], 1, Integer::sum));
     }
-    assertThat(answers).filteredOn(each -> each.getVerdict() == APPLIED).hasSameSizeAs(audit);
+    assertThat(Set.copyOf(audit)).isEqualTo(Set.copyOf(linesOf(offered.stream())));
+    List<String> applied =
+        linesOf(
+            IntStream.range(0, offered.size())
+                .filter(place -> answers.get(place).getVerdict() == APPLIED)
+                .mapToObj(offered::get));
+    assertThat(applied).doesNotHaveDuplicates();
+    assertThat(Sets.difference(Set.copyOf(audit), Set.copyOf(applied)))
+        .as("what took effect, and was never answered APPLIED")
+        .isSubsetOf(Set.copyOf(linesOf(offers.cutShort().stream())));
     assertThat(deadlocksOnPostgres()).isEqualTo(deadlocksBefore);
   }
 
@@ -109,35 +125,8 @@ class DeliveryTest extends OnEachServer {
     return server.query("SELECT sum(deadlocks) FROM pg_stat_database");
   }
 
-  /** As a courier does, it offers again what met a rival's locks, or what a slow call left open. */
-  private static CompletableFuture<List<Answer>> deliver(Target target, List<Write> batch) {
-    return target.apply(batch).thenCompose(answers -> settle(target, batch, answers));
-  }
-
-  private static CompletableFuture<List<Answer>> settle(
-      Target target, List<Write> batch, List<Answer> answers) {
-    List<Integer> open = new ArrayList<>();
-    for (int i = 0; i < batch.size(); i++) {
-      Answer answer = answers.get(i);
-      if (answer.getVerdict() == FAILED) {
-        assertThat(answer.getMessage()).containsPattern("lock timeout|Lock wait timeout");
-      }
-      if (answer.getVerdict() == FAILED || answer.getVerdict() == VERDICT_UNSPECIFIED) {
-        open.add(i);
-      }
-    }
-    if (open.isEmpty()) {
-      return CompletableFuture.completedFuture(answers);
-    }
-    return deliver(target, open.stream().map(batch::get).toList())
-        .thenApply(
-            rest -> {
-              List<Answer> all = new ArrayList<>(answers);
-              for (int i = 0; i < open.size(); i++) {
-                all.set(open.get(i), rest.get(i));
-              }
-              return all;
-            });
+  private static List<String> linesOf(Stream<Write> writes) {
+    return writes.map(write -> write.getEntity() + " " + write.getToken()).toList();
   }
 
   @Test
@@ -160,7 +149,7 @@ class DeliveryTest extends OnEachServer {
       batch.add(bed(id, 2, id == 17 ? "-1" : id == 60 ? "'many'" : "2"));
       batch.add(bed(id, 3, "3"));
     }
-    List<Answer> answers = deliver(connect(MAPPED), batch).join();
+    List<Answer> answers = offers.deliver(connect(MAPPED), batch).join();
     assertThat(answers.get(17 * 3 + 1).getMessage()).contains("real_bed");
     assertThat(answers.get(60 * 3 + 1).getMessage()).contains("many");
     assertThat(answers)
