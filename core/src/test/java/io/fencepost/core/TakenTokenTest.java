@@ -5,12 +5,15 @@ import static io.fencepost.core.Requests.patch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.QueueControl;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The database answers that it already has the very token that it is offered. */
 class TakenTokenTest {
@@ -59,6 +62,26 @@ class TakenTokenTest {
 
     assertThat(shard.pharmacyQueue().hasAlarm()).as("An alarm is raised").isTrue();
     assertThat(shard.pharmacyQueue().getPending()).isZero();
+  }
+
+  /** The repair gives the database the token, and on purpose not the value. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "false, true"})
+  void oneThatARepairHasPassedOverRaisesNoAlarm(boolean isUnanswered, boolean isAccepted) {
+    stale.setHoldsOther(true);
+    long token = shard.ask(patch("a", increment("pharmacy"))).getSaved().getVersion();
+    shard.pass(Duration.ofSeconds(1));
+    Loss.Builder run =
+        Loss.newBuilder()
+            .setEntity(Requests.PATIENT)
+            .setCause(Loss.Cause.PASSED_OVER)
+            .setThrough(token)
+            .setUnsure(isUnanswered);
+    shard.control(QueueControl.newBuilder().setDatabase("pharmacy").addLosses(run));
+    if (isAccepted) {
+      shard.control(QueueControl.newBuilder().setDatabase("pharmacy").addAcceptedLosses(run));
+    }
+    assertConfirmed();
   }
 
   @Test

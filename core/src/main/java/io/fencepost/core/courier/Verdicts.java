@@ -62,7 +62,7 @@ final class Verdicts {
             restoreDetector.tokenWasTaken(entry, held);
             return false;
           }
-          if (answer.getHoldsOther()) {
+          if (answer.getHoldsOther() && !queue.fates().mayBePassedOver(chain.entity, held)) {
             // It is not parked, since someone may merely have changed the row after its delivery.
             restoreDetector.rowHoldsOther(entry, held);
           }

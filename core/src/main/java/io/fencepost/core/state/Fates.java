@@ -158,6 +158,13 @@ public final class Fates {
         .anyMatch(run -> !Restored.leapLiesBetween(token, run.getThrough()));
   }
 
+  /** Whether a repair may have given the database that update's token without its value. */
+  public boolean mayBePassedOver(String entity, long token) {
+    return runsOf(entity).stream()
+        .anyMatch(
+            run -> run.getCause() == Loss.Cause.PASSED_OVER && Span.exactly(token).isWithin(run));
+  }
+
   private List<Loss> runsOf(String entity) {
     List<Loss> runs = listed.of(entity);
     runs.addAll(accepted.of(entity));
