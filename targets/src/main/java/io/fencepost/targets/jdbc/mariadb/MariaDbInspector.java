@@ -99,17 +99,13 @@ final class MariaDbInspector implements Inspector {
   @Override
   public List<Finding> checkSettings(Connection connection) throws SQLException {
     List<Finding> findings = new ArrayList<>();
-    findings.add(
-        holds(connection, "@@innodb_flush_log_at_trx_commit IN (1, 3)")
-            ? Findings.good("durability", "Each commit is synced before it is answered.")
-            : Findings.problem(
-                "durability",
-                "A crash would lose updates. Set innodb_flush_log_at_trx_commit = 1."));
-    if (holds(connection, "@@log_bin AND @@sync_binlog <> 1")) {
-      findings.add(
-          Findings.problem(
-              "durability",
-              "Recovery undoes commits that the binary log lost. Set sync_binlog = 1."));
+    for (MariaDbSyncs.Flaw flaw : MariaDbSyncs.FLAWS) {
+      if (holds(connection, flaw.condition())) {
+        findings.add(Findings.problem("durability", flaw.words()));
+      }
+    }
+    if (findings.isEmpty()) {
+      findings.add(Findings.good("durability", "Each commit is synced before it is answered."));
     }
     if (holds(connection, LOGS_STATEMENTS)) {
       findings.add(

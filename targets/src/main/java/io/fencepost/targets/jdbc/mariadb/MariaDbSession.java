@@ -79,12 +79,13 @@ public final class MariaDbSession implements Session {
         IF CONCAT(@@read_only) NOT IN ('0', 'OFF') THEN
           SIGNAL SQLSTATE '25006' SET MYSQL_ERRNO = 1290, MESSAGE_TEXT = '%s';
         END IF;
+        %s;
         IF @@rpl_semi_sync_master_enabled THEN
           EXECUTE IMMEDIATE 'CHECK TABLE information_schema.engines';
         END IF;
         %s;
       END"""
-          .formatted(MariaDb.IS_READ_ONLY, COMMIT);
+          .formatted(MariaDb.IS_READ_ONLY, MariaDbSyncs.SIGNAL, COMMIT);
 
   private static final String ISOLATE = "SET SESSION TRANSACTION ISOLATION LEVEL ";
 
@@ -162,13 +163,21 @@ public final class MariaDbSession implements Session {
   /** An account with every right can commit after a switch-over, on the server that was left. */
   @Override
   public void commit() throws SQLException {
+    String writable = MariaDb.REQUIRE_WRITABLE.sql();
+    // MySQL has no compound statement, and so commits all the same.
     List<ResultSet> answers =
-        end(isMariaDb ? TELLING_COMMIT : COMMIT, MariaDb.REQUIRE_WRITABLE.sql());
-    while (answers.size() > 1 && answers.get(0).next()) {
+        isMariaDb
+            ? end(TELLING_COMMIT, MariaDbSyncs.ASK, writable)
+            : end(MariaDbSyncs.ASK, COMMIT, MariaDbSyncs.ASK, writable);
+    if (!isMariaDb) {
+      MariaDbSyncs.requireNoFlawIn(answers.get(0));
+    }
+    while (isMariaDb && answers.size() > 2 && answers.get(0).next()) {
       if (answers.get(0).getString("Msg_type").equalsIgnoreCase("error")) {
         throw new SQLException("A commit's wait for the semi-synchronous replica was interrupted.");
       }
     }
+    MariaDbSyncs.requireNoFlawIn(answers.get(answers.size() - 2));
     MariaDb.REQUIRE_WRITABLE.outcome().take(Iterables.getLast(answers), 0);
   }
 

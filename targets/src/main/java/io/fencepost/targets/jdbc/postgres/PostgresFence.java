@@ -23,7 +23,6 @@ import java.nio.charset.Charset;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -37,7 +36,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.util.PSQLWarning;
 
 /** Each statement takes its rows as arrays. */
 final class PostgresFence implements FenceTable {
@@ -240,23 +238,12 @@ final class PostgresFence implements FenceTable {
     Sql.run(connection, PostgresAtomicity.KEEP_SYNC_ON);
   }
 
-  /**
-   * A cancelled wait for a synchronous standby is only a warning. When the write is offered again,
-   * locking its row makes that commit wait in turn.
-   */
   @Override
   public void commit(Connection connection) throws SQLException {
     if (Transactions.of(connection).isolation() != Session.Isolation.LATEST) {
       PostgresRewrites.requireNoneReplaced(connection);
     }
-    connection.clearWarnings();
     connection.commit();
-    for (SQLWarning it = connection.getWarnings(); it != null; it = it.getNextWarning()) {
-      if (it instanceof PSQLWarning warning
-          && "SyncRepWaitForLSN".equals(warning.getServerErrorMessage().getRoutine())) {
-        throw new SQLException("A commit's wait for the synchronous standby was cancelled.");
-      }
-    }
   }
 
   @Override

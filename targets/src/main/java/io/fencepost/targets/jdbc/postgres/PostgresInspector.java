@@ -65,7 +65,7 @@ final class PostgresInspector implements Inspector {
     findings.add(
         is(connection, "fsync", "on")
             ? Findings.good("durability", "Each commit is synced before it is answered.")
-            : Findings.problem("durability", "A power cut would lose updates. Set fsync = on."));
+            : Findings.problem("durability", PostgresCommit.NOT_SYNCED));
     if (!is(connection, "full_page_writes", "on")) {
       findings.add(
           Findings.warning(

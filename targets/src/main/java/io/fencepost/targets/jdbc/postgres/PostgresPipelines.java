@@ -32,6 +32,7 @@ import org.postgresql.core.ResultHandlerBase;
 import org.postgresql.core.Tuple;
 import org.postgresql.core.v3.QueryExecutorImpl;
 import org.postgresql.jdbc.PgArray;
+import org.postgresql.util.PSQLWarning;
 
 /**
  * Sends one connection's pipelines. JDBC has no batch of different statements with parameters and
@@ -221,9 +222,18 @@ final class PostgresPipelines {
       pipeline.failed(error);
     }
 
+    /**
+     * A cancelled wait for a synchronous standby is only a warning. When the write is offered
+     * again, locking its row makes that commit wait in turn. Nobody reads the others, of which a
+     * trigger may raise one for each row.
+     */
     @Override
     public void handleWarning(SQLWarning notice) {
-      // A trigger may raise one for each row, and nobody reads them.
+      if (notice instanceof PSQLWarning warning
+          && "SyncRepWaitForLSN".equals(warning.getServerErrorMessage().getRoutine())) {
+        pipeline.failed(
+            new SQLException("A commit's wait for the synchronous standby was cancelled."));
+      }
     }
 
     private void answer(@Nullable ResultSet rows, long rowsMet) {

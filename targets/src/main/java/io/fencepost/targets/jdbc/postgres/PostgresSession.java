@@ -100,7 +100,17 @@ final class PostgresSession implements Session {
 
   @Override
   public void commit() throws SQLException {
-    connection.commit();
+    Pipeline pipeline = new Pipeline(PostgresCommit.STEPS);
+    try {
+      pipelines.send(List.of(), pipeline);
+    } catch (SQLException failure) {
+      pipeline.failed(failure);
+    }
+    // One that was stopped short of its commit is still open. Otherwise the driver sends nothing.
+    if (!connection.isClosed()) {
+      connection.rollback();
+    }
+    pipeline.requireAllPassed();
   }
 
   @Override

@@ -59,7 +59,7 @@ public final class Pipeline {
     return steps.size() - passed;
   }
 
-  void requireAllPassed() throws SQLException {
+  public void requireAllPassed() throws SQLException {
     if (failure != null) {
       Throwables.throwIfUnchecked(failure);
       throw (SQLException) failure;
