@@ -48,9 +48,7 @@ public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
-  /** Each holds some tens of kilobytes that no call is charged for. */
-  static final int MAX_CONNECTIONS =
-      (int) Math.min(32_768, Runtime.getRuntime().maxMemory() / (64 << 10));
+  static final int MAX_CONNECTIONS = ConnectionLimit.ofThisProcess();
 
   /** A peer forwards a whole convoy over one connection, and may cancel it all at once. */
   private static final int MAX_CALLS_PER_CONNECTION = 65_536;

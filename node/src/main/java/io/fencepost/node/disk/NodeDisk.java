@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -73,6 +74,7 @@ public final class NodeDisk implements AutoCloseable {
   private final LogNotes logNotes;
   private final HeldGroups held;
   private final LogUpkeep files;
+  private final IndexBudget index;
   private final Stragglers stragglers;
   private final Activity writing = new Activity();
   private final WriteTimes times;
@@ -98,6 +100,7 @@ public final class NodeDisk implements AutoCloseable {
     latch = health.latch();
     times = health.condition().writes();
     files = new LogUpkeep(log, opening.settings().segmentBytes(), health::room, this::hasStopped);
+    index = IndexBudget.of(log);
     stragglers =
         new Stragglers(log, this::wake, (group, found) -> onDamage.accept(group, damageOf(found)));
     watch = health.watchdog().watch("a write to the log", writing);
@@ -227,6 +230,11 @@ public final class NodeDisk implements AutoCloseable {
     onCutWanted = listener;
   }
 
+  /** Whether the heap allows that the log is kept for a follower that is behind. */
+  public boolean hasRoomInIndex() {
+    return index.hasRoom();
+  }
+
   /** For damage that the log comes upon by itself. */
   public void whenDamaged(BiConsumer<Integer, DamagedDataException> listener) {
     onDamage = listener;
@@ -341,7 +349,9 @@ public final class NodeDisk implements AutoCloseable {
     try {
       if (!hasStopped()) {
         Map<Integer, Long> cuts = files.keepWithinBudget();
-        cuts.forEach(onCutWanted);
+        Map<Integer, Long> furthest = new TreeMap<>(cuts);
+        index.cuts().forEach((group, through) -> furthest.merge(group, through, Math::max));
+        furthest.forEach(onCutWanted);
         stragglers.review(cuts.keySet());
         files.prepareNextFile();
       }

@@ -1,5 +1,6 @@
 package io.fencepost.node.engine;
 
+import io.fencepost.node.base.HeapShare;
 import io.fencepost.node.disk.NodeDisk;
 import io.fencepost.node.loop.Duty;
 import io.fencepost.node.loop.Loop;
@@ -15,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 final class Crew {
   /** Of entries that stay in memory for replay and for followers, over all of a node's loops. */
   private static final long NODE_CACHE_BYTES =
-      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+      Math.min(128 << 20, HeapShare.RECENT_ENTRIES.bytes());
 
   private static final long PULSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long FREEZE_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -18,12 +18,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes the snapshots that the shard and the disk ask for, and cuts the log, but leaves a follower
  * what it needs. Otherwise one that copies gigabytes would find, each time, that the log has moved
- * on. A copy may take any time, so long as it gets on and the disk has room for the log.
+ * on. A copy may take any time, so long as it gets on and there is room for the log.
  */
 final class SnapshotSaver {
   static final String NO_ROOM =
-      "The leader's disk has no room to keep the log for a replica that is catching up, which may"
-          + " therefore never finish. Free or add space there";
+      "The leader's disk or heap has no room to keep the log for a replica that is catching up,"
+          + " which may therefore never finish. Free or add space there";
 
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSaver.class);
 
@@ -208,7 +208,7 @@ final class SnapshotSaver {
       // A copy that began while it led goes on.
       boolean lends =
           index != 0 && index == lentIndex && System.nanoTime() - lentNanos < RESTART.toNanos();
-      return lends && listener.hasRoomForLog() ? index : NOTHING_NEEDED;
+      return lends && hasRoomForLog(listener) ? index : NOTHING_NEEDED;
     }
     long silenceNanos = toleratedSilence(index).toNanos();
     LongSummaryStatistics behind =
@@ -217,7 +217,7 @@ final class SnapshotSaver {
             .mapToLong(follower -> follower.getValue().index())
             .filter(acknowledged -> acknowledged < index)
             .summaryStatistics();
-    boolean lacksRoom = behind.getCount() > 0 && !listener.hasRoomForLog();
+    boolean lacksRoom = behind.getCount() > 0 && !hasRoomForLog(listener);
     if (lacksRoom && !cutForRoom) {
       LOG.warn("Shard {}: {}", host.group, NO_ROOM);
     }
@@ -231,6 +231,10 @@ final class SnapshotSaver {
     boolean waits =
         behind.getCount() > 0 && !lacksRoom && nowNanos - progressNanos < patience.toNanos();
     return waits ? behind.getMin() : NOTHING_NEEDED;
+  }
+
+  private boolean hasRoomForLog(LogListener listener) {
+    return listener.hasRoomForLog() && host.node.disk().hasRoomInIndex();
   }
 
   /**

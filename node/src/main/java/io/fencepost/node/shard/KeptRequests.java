@@ -2,6 +2,7 @@ package io.fencepost.node.shard;
 
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Caller;
+import io.fencepost.node.base.HeapShare;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
@@ -75,7 +76,7 @@ public final class KeptRequests {
   }
 
   public static long bytesForWaitingCallers() {
-    return Math.max(32 << 20, Runtime.getRuntime().maxMemory() / 8);
+    return Math.max(32 << 20, HeapShare.REQUESTS.bytes() / 2);
   }
 
   public static int costOf(Request request) {

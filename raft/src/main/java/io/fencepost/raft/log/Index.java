@@ -100,6 +100,23 @@ final class Index {
     return shards.values().stream().mapToLong(ShardIndex::bytes).sum();
   }
 
+  long entries() {
+    return shards.values().stream().mapToLong(ShardIndex::entries).sum();
+  }
+
+  /** For each shard that has more than an even share of so many entries, the last of the excess. */
+  Map<Integer, Long> lastEntriesBeyond(long entries) {
+    Map<Integer, Long> last = new TreeMap<>();
+    shards.forEach(
+        (id, shard) -> {
+          long share = entries / shards.size();
+          if (shard.entries() > share) {
+            last.put(id, shard.lastIndex() - share);
+          }
+        });
+    return last;
+  }
+
   /** For each shard that needs that segment or an older one, its last entry in those. */
   Map<Integer, Long> lastEntriesUpTo(Segment segment) {
     Map<Integer, Long> last = new TreeMap<>();

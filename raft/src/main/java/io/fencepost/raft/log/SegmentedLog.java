@@ -25,6 +25,9 @@ import java.util.stream.Stream;
  * an old one is needed only for its entries, and an idle shard holds none back.
  */
 public final class SegmentedLog implements NodeLog {
+  /** What the index takes of the heap for each entry, however small that entry is. */
+  public static final int HEAP_BYTES_AN_ENTRY = 40;
+
   /** Sees what was found before the new run writes anything, and may call the opening off. */
   public interface Inspector {
     void inspect(Recovered recovered, long run) throws IOException;
@@ -216,6 +219,20 @@ public final class SegmentedLog implements NodeLog {
   public long entryBytes() {
     synchronized (index) {
       return index.entryBytes();
+    }
+  }
+
+  /** How many of those there are. */
+  public long entries() {
+    synchronized (index) {
+      return index.entries();
+    }
+  }
+
+  /** Up to which entry the shards with the most must cut their logs for only so many to be left. */
+  public Map<Integer, Long> cutsToKeepEntries(long entries) {
+    synchronized (index) {
+      return index.lastEntriesBeyond(entries);
     }
   }
 

@@ -157,6 +157,14 @@ final class ShardIndex {
         .max();
   }
 
+  int entries() {
+    return places.size();
+  }
+
+  long lastIndex() {
+    return lastIndex;
+  }
+
   long bytes() {
     return shares.values().stream().mapToLong(share -> share.bytes).sum();
   }
