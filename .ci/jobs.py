@@ -12,7 +12,7 @@ COSTS = ROOT / ".ci/costs.txt"
 MAVEN = "mvn -B --no-transfer-progress"
 
 # Tests run these releases. They are built beforehand, since a test has no network.
-EARLIER_BUILDS = ("cffc0f2", "37e73a2e", "c5c8a0c9")
+EARLIER_BUILDS = ("cffc0f2", "37e73a2e", "c5c8a0c9", "78a614a5")
 
 # The quick tests start no cluster, database server or browser.
 QUICK_MODULES = ("lab/harness", "node", "raft", "core", "clients/java")

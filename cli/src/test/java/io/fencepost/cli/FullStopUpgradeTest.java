@@ -21,11 +21,9 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** The last release with two engines runs a cluster, and an operator upgrades it clumsily. */
-class FullStopUpgradeTest {
+/** An earlier release runs a cluster, and an operator upgrades it clumsily. */
+abstract class FullStopUpgradeTest {
   private static final List<String> DATABASES = List.of("records", "pharmacy");
 
   @TempDir Path folder;
@@ -37,11 +35,7 @@ class FullStopUpgradeTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aStartThatFailsLeavesTheFolderToTheEarlierVersion(boolean hasOneLog) throws Exception {
-    OtherBuild release = OtherBuild.of("c5c8a0c9");
-    OtherBuild earlier = hasOneLog ? release.withOneLog() : release;
+  void assertThatAStartThatFailsLeavesTheFolderTo(OtherBuild earlier) throws Exception {
     earlier
         .run(folder, "cluster", "up", "--port=0", "--shards=3", "--databases=records,pharmacy")
         .assertSucceeded();
@@ -83,7 +77,7 @@ class FullStopUpgradeTest {
     }
   }
 
-  private static void stopAll(LocalCluster cluster) {
+  static void stopAll(LocalCluster cluster) {
     cluster.nodes().stream().map(ClusterProcess::name).forEach(cluster::stop);
   }
 

@@ -18,7 +18,8 @@ enum StoredCluster {
   FORMAT_7("9e7cae9c", 4_800),
   FORMAT_7_WITH_LOSSES("2fc462dc", 4_400),
   FORMAT_8("c5c8a0c9", 4_000),
-  FORMAT_8_WITH_ONE_LOG("c5c8a0c9", 3_600);
+  FORMAT_8_WITH_ONE_LOG("c5c8a0c9", 3_600),
+  FORMAT_9("78a614a5", 3_200);
 
   /** Where it was made. Its config files say so. */
   static final Path ORIGIN = Path.of("/tmp/fencepost-fixture");
@@ -44,7 +45,7 @@ enum StoredCluster {
   }
 
   Path archive() {
-    String name = commit + (hasOneLog() ? "-one-log" : "");
+    String name = commit + (this == FORMAT_8_WITH_ONE_LOG ? "-one-log" : "");
     return Path.of("../lab/fixtures", name + ".tar.gz").toAbsolutePath();
   }
 

@@ -52,7 +52,7 @@ final class StoredClusterMaker {
     this.postgres = postgres;
     this.mariadb = mariadb;
     OtherBuild version = OtherBuild.of(stored.commit);
-    earlier = stored.hasOneLog() ? version.withOneLog() : version;
+    earlier = stored == StoredCluster.FORMAT_8_WITH_ONE_LOG ? version.withOneLog() : version;
     run("cluster", "up", "--port=" + stored.basePort, "--shards=2", "--databases=records,billing");
     cluster = LocalCluster.open(ORIGIN);
     node = new HttpNode(cluster.process("node-1"));

@@ -184,7 +184,7 @@ final class StartChecks {
   static void earlierVersionHasStopped(NodeConfig config, List<Identity> peers) {
     List<String> earlier =
         peers.stream()
-            .filter(peer -> peer.getFounded() && peer.getFormat() < Formats.ONE_ENGINE)
+            .filter(peer -> peer.getFounded() && peer.getFormat() < Formats.OLDEST_PEER)
             .map(peer -> peer.getMember().getName())
             .sorted()
             .toList();

@@ -13,12 +13,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EarlierStampTest {
-  private static final int NEWEST_OF_EARLIER_VERSIONS = 108;
+  private static final int NEWEST_OF_EARLIER_VERSIONS = 109;
 
   @TempDir Path root;
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 8, NEWEST_OF_EARLIER_VERSIONS})
+  @ValueSource(ints = {3, 8, 108, NEWEST_OF_EARLIER_VERSIONS})
   void anEarlierVersionCanStartUntilItIsShutOutAndNeverAgain(int number) throws IOException {
     Files.write(root.resolve("stamp"), IdentityFile.encode(withCharter(1), number));
     try (DataFolder folder = DataFolder.lock(root)) {

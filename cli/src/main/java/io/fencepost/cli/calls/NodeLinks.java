@@ -221,7 +221,7 @@ public final class NodeLinks implements AutoCloseable {
 
   public static void refuseEarlierRelease(Identity node) {
     checkState(
-        node.getFormat() >= Formats.ONE_ENGINE,
+        node.getFormat() >= Formats.OLDEST_PEER,
         "Nothing was changed: %s runs an earlier release than this command. Upgrade the nodes, or use their own command.",
         node.getMember().getName());
   }

@@ -61,7 +61,7 @@ public final class ReplacedParts {
   }
 
   void replay(LogEntry entry) {
-    keepsDeletedParts = entry.getFormat() >= Formats.ONE_ENGINE;
+    keepsDeletedParts = entry.getFormat() >= Formats.KEEPS_DELETED_PARTS;
     keepingParts.addAll(entry.getKeepingPartsList());
     if (entry.hasDigestsAfter()) {
       digestsAfter = entry.getDigestsAfter();

@@ -26,14 +26,24 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>The head's checksum also covers the database and the file's number, so nothing that a reused
- * file held before passes for a block.
+ * file held before passes for a block. A file of format 9 has {@link EarlierBlocks} instead.
  */
 final class Blocks {
   private static final int FRAME_BYTES = 21;
   private static final int MOST_HEAD_BYTES = FRAME_BYTES + Byte.MAX_VALUE;
 
-  private record Head(
-      KeptBlock block, int bytes, long firstSegment, int contentBytes, int contentChecksum) {}
+  /** What stands before a block's content, and how that content is read. */
+  record Head(
+      KeptBlock block,
+      int bytes,
+      long firstSegment,
+      int contentBytes,
+      int contentChecksum,
+      Decoder decoder) {}
+
+  interface Decoder {
+    StoredBlock decode(byte[] content) throws InvalidProtocolBufferException;
+  }
 
   private byte[] bytes = {};
   private int length;
@@ -105,7 +115,7 @@ final class Blocks {
         file.seek(copy.getOffset() + head.bytes);
         file.readFully(content);
         if (checksumOf(content, 0, content.length) == head.contentChecksum) {
-          return StoredBlock.parseFrom(content);
+          return head.decoder.decode(content);
         }
       }
       throw new IOException(path + " is damaged at byte " + copy.getOffset());
@@ -121,6 +131,11 @@ final class Blocks {
   }
 
   private static @Nullable Head headAt(byte[] content, int at, int database, long file) {
+    Head head = presentHeadAt(content, at, database, file);
+    return head != null ? head : EarlierBlocks.headAt(content, at, database, file);
+  }
+
+  private static @Nullable Head presentHeadAt(byte[] content, int at, int database, long file) {
     if (content.length - at <= FRAME_BYTES) {
       return null;
     }
@@ -139,7 +154,8 @@ final class Blocks {
     }
     try {
       KeptBlock block = KeptBlock.parser().parseFrom(content, frame.position(), blockBytes);
-      return new Head(block, headBytes, firstSegment, contentBytes, contentChecksum);
+      return new Head(
+          block, headBytes, firstSegment, contentBytes, contentChecksum, StoredBlock::parseFrom);
     } catch (InvalidProtocolBufferException damaged) {
       return null;
     }
@@ -151,7 +167,7 @@ final class Blocks {
     return (int) checksum.getValue();
   }
 
-  private static int checksumOfHead(byte[] content, int at, int length, int database, long file) {
+  static int checksumOfHead(byte[] content, int at, int length, int database, long file) {
     return checksumOf(content, at + Integer.BYTES, length - Integer.BYTES)
         ^ Long.hashCode(31 * file + database);
   }

@@ -115,10 +115,10 @@ final class NodeChanges {
           name);
     } else if (node.hasCharter() || node.getHoldsUnknownData()) {
       throw new Refusal("%s holds data. Start it on an empty folder.", name);
-    } else if (node.getFormat() < Math.max(charter.getFormat(), Formats.ONE_ENGINE)) {
+    } else if (node.getFormat() < Math.max(charter.getFormat(), Formats.OLDEST_PEER)) {
       throw new Refusal(
           "%s runs an older version than this cluster, which has reached format %d. Upgrade it first.",
-          name, Math.max(charter.getFormat(), Formats.ONE_ENGINE));
+          name, Math.max(charter.getFormat(), Formats.OLDEST_PEER));
     } else if (!member.getAddress().equals(address)) {
       throw new Refusal(
           "The node at %s gives its address as %s. Add it by that, or correct its config.",

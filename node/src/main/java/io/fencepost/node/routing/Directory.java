@@ -300,7 +300,7 @@ final class Directory implements AutoCloseable {
     /** A node of another cluster, or one that cannot be a peer, is as good as silent. */
     private void answered(@Nullable ClusterMap map) {
       if (map == null
-          || map.getFormat() < Formats.ONE_ENGINE
+          || map.getFormat() < Formats.OLDEST_PEER
           || !Charters.isSameFounding(foundingOf(map), charter)) {
         noteHealth(null);
         heard(null);

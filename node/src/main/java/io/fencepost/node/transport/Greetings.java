@@ -18,11 +18,11 @@ import java.security.SecureRandom;
  */
 final class Greetings {
   /** Raise it with each addition to peer.proto, and send that only to peers that speak it. */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   static final int MOST_LOOPS = Long.SIZE;
 
-  private static final int OLDEST_VERSION = 2;
+  private static final int OLDEST_VERSION = 3;
 
   private final Greeting own;
   private final Roster roster;

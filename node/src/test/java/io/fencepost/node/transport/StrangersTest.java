@@ -55,6 +55,7 @@ class StrangersTest extends Stations {
           it -> it.setFrom("z"),
           it -> it.setFrom("a"),
           it -> it.setVersion(0),
+          it -> it.setVersion(2).setOldestVersion(2),
           it -> it.setOldestVersion(Greetings.VERSION + 1),
           it -> it.setLoops(0));
 
