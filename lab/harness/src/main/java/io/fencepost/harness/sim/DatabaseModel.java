@@ -1,5 +1,7 @@
 package io.fencepost.harness.sim;
 
+import io.fencepost.protocol.ServerEpoch;
+import java.util.Optional;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
@@ -43,6 +45,7 @@ final class DatabaseModel {
 
   final Rejections rejections = new Rejections();
   final LockedRows lockedRows;
+  final ServerHistory server = new ServerHistory();
 
   ToIntFunction<Write> laneOf = write -> 0;
 
@@ -104,6 +107,21 @@ final class DatabaseModel {
     expected.entities().forEach(entity -> setToken(entity, backup.getOrDefault(entity, 0L)));
   }
 
+  ServerHistory.Copy copy() {
+    return server.copyWith(backUp());
+  }
+
+  /** Data and fence go back together. */
+  void goBackTo(ServerHistory.Copy copy) {
+    server.goBackTo(copy);
+    restore(copy.tokens());
+  }
+
+  void loseFenceSince(ServerHistory.Copy copy) {
+    expected.lostFence();
+    restore(copy.tokens());
+  }
+
   /** With a token that the shard never committed: just above the present one, or far above. */
   void takeStrangersWrite(String entity) {
     world.tell(() -> "a stranger writes " + entity + " in " + name());
@@ -151,6 +169,7 @@ final class DatabaseModel {
     return switch (chain.getReason()) {
       case REJECTED -> rejected.contains(chain.getToken());
       case FAILING -> lockedRows.gaveCauseFor(chain);
+      case UNDECIDED -> expected.hasLostFence();
       default -> tamperedWith.contains(chain.getEntity());
     };
   }
@@ -160,7 +179,8 @@ final class DatabaseModel {
   }
 
   boolean gaveCauseFor(RestoreAlarm alarm) {
-    return wentBack.contains(alarm.getLost().getEntity());
+    String entity = alarm.getLost().getEntity();
+    return entity.isEmpty() ? !wentBack.isEmpty() : wentBack.contains(entity);
   }
 
   void offer(Node node, List<Write> writes, Consumer<List<Answer>> done, Consumer<String> failed) {
@@ -228,6 +248,17 @@ final class DatabaseModel {
     }
     long usualMicros = (health == Health.SLOW ? 150 : 2) * World.MILLISECOND;
     node.later(world.delay(usualMicros), () -> done.accept(rows));
+  }
+
+  void epoch(Node node, Consumer<Optional<ServerEpoch>> done, Consumer<String> failed) {
+    Optional<ServerEpoch> epoch = server.epoch();
+    if (epoch.isEmpty()) {
+      done.accept(epoch);
+    } else if (health == Health.UP || health == Health.SLOW) {
+      node.later(world.delay(2 * World.MILLISECOND), () -> done.accept(epoch));
+    } else {
+      node.later(TIME_OUT_MICROS, () -> failed.accept("The database does not answer"));
+    }
   }
 
   private void applyUnheard(Node node, List<Write> writes, long afterMicros) {
@@ -322,6 +353,9 @@ final class DatabaseModel {
       world.saw(Sighting.ANSWER_GAP);
       return Answer.Verdict.GAP;
     }
+    if (server.leavesUndecided(write)) {
+      return Answer.Verdict.UNDECIDED;
+    }
     if (lockedRows.block(write)) {
       return lockedRows.verdictOn(write);
     }
@@ -333,6 +367,7 @@ final class DatabaseModel {
       tamperedMicros = world.nowMicros(); // A late batch brings back what a restore took.
     }
     tokens.put(write.getEntity(), write.getToken());
+    server.applied(write);
     expected.applied(write, tamperedWith.contains(write.getEntity()));
     return Answer.Verdict.APPLIED;
   }

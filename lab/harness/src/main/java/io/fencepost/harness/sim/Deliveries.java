@@ -60,6 +60,7 @@ final class Deliveries {
   private final List<Due> inLogOrder = new ArrayList<>();
   private int firstUnapplied;
   private boolean wasRewound;
+  private boolean hasLostFence;
 
   Deliveries(String database) {
     this.database = database;
@@ -100,6 +101,8 @@ final class Deliveries {
             .clearMayBeRepeat()
             .clearMayRunAgain()
             .clearAfterRewind()
+            .clearEpoch()
+            .clearFenceWentBack()
             .clearAlsoRestores()
             .clearDecision()
             .clearCanWait()
@@ -119,7 +122,7 @@ final class Deliveries {
         write.getToken());
   }
 
-  /** No simulated fence goes back without its data, and no simulated shard lends its updates. */
+  /** No simulated shard lends its updates. */
   private void checkCauses(Write write, Due due, long reign) {
     boolean isDecision = write.getToken() == due.chain().decision;
     boolean hasEvents = write.getEventsCount() > 0;
@@ -131,7 +134,7 @@ final class Deliveries {
     requireCause("may_be_repeat", write, write.getMayBeRepeat() == (due.reign() < reign));
     requireCause("may_run_again", write, !write.getMayRunAgain() || wasRewound);
     requireCause("after_rewind", write, write.getAfterRewind() == 0 || wasRewound);
-    requireCause("fence_went_back", write, !write.getFenceWentBack());
+    requireCause("fence_went_back", write, !write.getFenceWentBack() || hasLostFence);
   }
 
   private void requireCause(String field, Write write, boolean isRight) {
@@ -158,6 +161,14 @@ final class Deliveries {
 
   void rewound() {
     wasRewound = true;
+  }
+
+  void lostFence() {
+    hasLostFence = true;
+  }
+
+  boolean hasLostFence() {
+    return hasLostFence;
   }
 
   void decided(String entity, long token) {

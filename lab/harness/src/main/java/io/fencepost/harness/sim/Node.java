@@ -1,5 +1,7 @@
 package io.fencepost.harness.sim;
 
+import io.fencepost.protocol.ServerEpoch;
+import java.util.Optional;
 import io.fencepost.core.Shard;
 import io.fencepost.core.marks.Marking;
 import io.fencepost.core.port.Databases;
@@ -260,6 +262,12 @@ final class Node {
           Consumer<List<HeldRow>> answered,
           Consumer<String> failed) {
         group.database(database.getName()).read(Node.this, entities, answered, failed);
+      }
+
+      @Override
+      public void epoch(
+          Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
+        group.database(database.getName()).epoch(Node.this, answered, failed);
       }
     };
   }

@@ -164,11 +164,15 @@ final class Hospital {
   /** What a repair that goes by those rules would do now. */
   Repair plan(
       String database, String entity, BiFunction<Pair, NextUpdate, Optional<Repair>> rules) {
-    Expected part = ask(it -> it.pageOf(database, List.of(entity))).expected().get(0);
+    Expected part = expected(database, entity);
     HeldRow row = HeldRow.newBuilder().setToken(group.database(database).tokenOf(entity)).build();
     Pair pair = new Pair(part, row, ByteString::equals);
     NextUpdate next = ask(it -> it.nextUpdates(database, List.of(pair.search(pair.held())))).get(0);
     return rules.apply(pair, next).orElseThrow();
+  }
+
+  Expected expected(String database, String entity) {
+    return ask(it -> it.pageOf(database, List.of(entity))).expected().get(0);
   }
 
   private <T> T ask(Function<Expectations, CompletableFuture<T>> question) {
