@@ -338,7 +338,10 @@ final class Truth {
           "false alarm about %s: %s",
           database.name(),
           Values.describe(chain));
-      world.saw(Sighting.valueOf("PARKED_" + chain.getReason()));
+      // Only stories lose a fence, so no campaign is to sight that.
+      if (chain.getReason() != ParkedChain.Reason.UNDECIDED) {
+        world.saw(Sighting.valueOf("PARKED_" + chain.getReason()));
+      }
       database.rejections.parked(chain);
     }
     if (progress.getRewind().hasEnd()) {

@@ -1,5 +1,7 @@
 package io.fencepost.harness.sim;
 
+import java.util.stream.IntStream;
+import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -35,13 +37,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BranchingHistoriesTest {
   private static final long SEEDS = Long.getLong("branching.seeds", 60);
   private static final String BILLING = "pharmacy";
-  private static final List<String> PATIENTS = List.of("patient/1", "patient/2", "patient/3");
+  private static final List<String> PATIENTS = IntStream.range(0, 8).mapToObj(it -> "patient/" + it).toList();
 
   enum Step {
     CHARGE,
     FAIL_OVER,
     SWITCH_OVER,
     RESTORE,
+    RESTORE_BEYOND_KEPT,
     RECOVER_IN_A_REWIND,
     LOSE_FENCE,
     FORGET_KEPT,
@@ -55,7 +58,7 @@ class BranchingHistoriesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "RESTORE FORGET_KEPT REWIND REWIND",
+        "RESTORE_BEYOND_KEPT REWIND FORGET_KEPT REWIND",
         "RESTORE FORGET_KEPT CHARGE RESTORE REWIND",
         "LOSE_FENCE SWITCH_OVER",
         "LOSE_FENCE RESTORE REWIND",
@@ -108,10 +111,11 @@ class BranchingHistoriesTest {
         case CHARGE -> chargeSome();
         case FAIL_OVER -> failOver();
         case SWITCH_OVER -> billing.server.beginTimeline();
-        case RESTORE -> restore();
+        case RESTORE -> restore(() -> {});
+        case RESTORE_BEYOND_KEPT -> restore(this::forgetKept);
         case RECOVER_IN_A_REWIND -> recoverInARewind();
         case LOSE_FENCE -> loseFence();
-        case FORGET_KEPT -> hospital.group.nodes.forEach(hospital.group.cluster.kept::lostDisk);
+        case FORGET_KEPT -> forgetKept();
         case REWIND -> rewind();
         case RESYNC -> resyncAfterRewind();
         case RESTART -> hospital.restartFromSnapshots();
@@ -158,8 +162,14 @@ class BranchingHistoriesTest {
       }
     }
 
-    private void restore() {
+    private void forgetKept() {
+      hospital.group.nodes.forEach(hospital.group.cluster.kept::lostDisk);
+    }
+
+    private void restore(Runnable halfway) {
       ServerHistory.Copy backup = billing.copy();
+      chargeSome();
+      halfway.run();
       chargeSome();
       whilePaused(() -> undo(backup));
     }
@@ -212,6 +222,11 @@ class BranchingHistoriesTest {
             control(QueueControl.newBuilder().setTokensWentBack(true));
             endAlarm();
           });
+      settle();
+      assertThat(billing.server.effectsOn(patient)).contains(token);
+      assertThat(queue().getParkedChainsList())
+          .map(ParkedChain::getReason)
+          .containsExactly(ParkedChain.Reason.UNDECIDED);
     }
 
     private void rewind() {
@@ -288,7 +303,7 @@ class BranchingHistoriesTest {
     }
 
     private Rewind latestRewind() {
-      return hospital.group.nodes.get(0).shard().rewinds().get(billing.listing().getId() - 1);
+      return Iterables.getOnlyElement(hospital.group.nodes.get(0).shard().rewinds(), Rewind.getDefaultInstance());
     }
 
     private QueueReport queue() {
