@@ -33,6 +33,7 @@ final class FailOvers {
   private long nextLookNanos;
   private boolean isBusy;
   private boolean hadAlarm;
+  private long doubtedAtLastLook;
 
   /** Since the reign began or the last pause ended, even if the server did not answer. */
   private boolean hasLooked;
@@ -48,7 +49,7 @@ final class FailOvers {
   static boolean explains(List<Rewind> parts) {
     List<Rewind> unasked = parts.stream().filter(Rewind::getUnasked).toList();
     List<Lack> lacks = unasked.stream().map(Rewind::getLack).toList();
-    if (unasked.stream().anyMatch(Rewind::getDoubted)
+    if (unasked.stream().anyMatch(it -> it.getDoubted() || it.getStage() == Rewind.Stage.DECLINED)
         || !lacks.stream().allMatch(Lack::getComplete)) {
       return false;
     }
@@ -97,15 +98,22 @@ final class FailOvers {
     // The answer may be a little older than an alarm that has only just been raised.
     boolean isUnexplained = hasAlarm && hadAlarm;
     hadAlarm = hasAlarm;
+    // Likewise, only the next answer shows that a doubt has arisen on this server.
+    long doubted = queue.earlierOffers().doubtedThrough();
+    long older = seen.equals(noted) ? Math.min(doubtedAtLastLook, doubted) : doubted;
+    doubtedAtLastLook = seen.equals(noted) ? doubted : 0;
+    boolean isNews =
+        !seen.equals(noted)
+            || seen.isPresent() && older > queue.earlierOffers().doubtedBeforeFailOver();
     if (queue.isPaused()) {
       isBusy = false;
     } else if (seen.isPresent() && noted.filter(it -> isPromoted(it, seen.get())).isPresent()) {
       endLook();
       beginRewind.accept(seen.get());
-    } else if (isUnexplained ? noted.isPresent() : !hasAlarm && !seen.equals(noted)) {
+    } else if (isUnexplained ? noted.isPresent() : !hasAlarm && isNews) {
       Progress.Builder progress = Progress.newBuilder().setDatabase(queue.database().getId());
       progress.setEpoch(seen.filter(it -> !hasAlarm).orElse(ServerEpoch.getDefaultInstance()));
-      log.add(progress.build(), this::endLook);
+      log.add(progress.setDoubtedBeforeFailOver(older).build(), this::endLook);
     } else {
       endLook();
     }

@@ -39,6 +39,10 @@ final class Pause {
     isStopped = true;
   }
 
+  boolean isStopped() {
+    return isStopped;
+  }
+
   void tick() {
     Runnable due = next;
     if (due != null && !isStopped && nanoClock.getAsLong() >= untilNanos) {

@@ -4,7 +4,9 @@ import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.courier.ProgressLog;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Witnesses;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.Lack;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueReport;
@@ -14,10 +16,11 @@ import io.fencepost.protocol.Rewind.Stage;
 import io.fencepost.protocol.RewindPreview;
 import io.fencepost.protocol.RewindStep;
 import io.fencepost.protocol.ServerEpoch;
-import io.fencepost.protocol.StoredQueueEntry;
+import io.fencepost.protocol.Witness;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -50,6 +53,7 @@ public final class Rewinder {
   private final RollCall rollCall;
   private boolean hasStarted;
   private boolean awaitsOthers;
+  private boolean hasRequeued;
   private Pause previewPause;
   private long previewId;
   private @Nullable RewindPreview preview;
@@ -62,6 +66,7 @@ public final class Rewinder {
     this.log = log;
     this.expectations = expectations;
     rewind = queue.rewinds().latest();
+    hasRequeued = rewind.getRequeued() > 0;
     failOvers = new FailOvers(queue, ports, log, this::beginUnasked);
     pause = new Pause(ports.nanoClock());
     previewPause = new Pause(ports.nanoClock());
@@ -72,6 +77,10 @@ public final class Rewinder {
     previewPause.tick();
     if (!queue.rewinds().isUnderWay()) {
       failOvers.tick(nowNanos);
+      return;
+    }
+    if (queue.rewinds().hasLostItsProof()) {
+      decline();
       return;
     }
     if (!hasStarted) {
@@ -98,8 +107,7 @@ public final class Rewinder {
   /** The record for an operator's wish, which begins a rewind or cancels the one under way. */
   public Progress recordFor(Rewind wish) {
     if (wish.getStage() == Stage.CANCELLED) {
-      pause.stop();
-      return record(step().setEnd(Stage.CANCELLED)).build();
+      return breakingOff(Stage.CANCELLED);
     }
     return beginningOf(Rewind.newBuilder().setId(wish.getId()).build());
   }
@@ -152,7 +160,7 @@ public final class Rewinder {
     return RewindPreview.newBuilder()
         .setDone(true)
         .setUntilHash(range.getUntil())
-        .setLack(outcome.lack())
+        .setLack(outcome.lack().toBuilder().setComplete(isComplete(outcome)))
         .addAllEntities(outcome.entities().stream().limit(ENTITIES_IN_PREVIEW).toList())
         .addAllSilent(outcome.silent())
         .build();
@@ -180,7 +188,9 @@ public final class Rewinder {
         .setUnasked(next.getUnasked())
         .setEpoch(next.getEpoch())
         .setBeganMs(ports.otherShards().wallMicros() / 1_000);
-    return record(step).build();
+    // Without a noted server, nothing shows that a doubt came with the fail-over.
+    long older = queue.rewinds().epoch().isEmpty() ? queue.earlierOffers().doubtedThrough() : 0;
+    return record(step).setDoubtedBeforeFailOver(older).build();
   }
 
   private void surveyed(Search.Outcome outcome) {
@@ -188,17 +198,33 @@ public final class Rewinder {
   }
 
   private void requeueOrDecline() {
-    List<Rewind> parts = new ArrayList<>(rollCall.parts());
-    parts.add(queue.rewinds().latest());
-    if (!rewind.getUnasked() || FailOvers.explains(parts)) {
+    if (mayGoOn(queue.rewinds().latest().getLack())) {
       search(this::requeue, this::end);
     } else {
-      log.add(record(step().setEnd(Stage.DECLINED)).build(), () -> {});
+      decline();
     }
   }
 
-  private void search(
-      BiConsumer<List<StoredQueueEntry>, Runnable> found, Consumer<Search.Outcome> done) {
+  /** It is asked before every page, since the database may have lost more since the survey. */
+  private boolean mayGoOn(Lack own) {
+    List<Rewind> parts = new ArrayList<>(rollCall.parts());
+    parts.add(queue.rewinds().latest().toBuilder().setLack(own).build());
+    return !rewind.getUnasked() || !queue.rewinds().hasLostItsProof() && FailOvers.explains(parts);
+  }
+
+  private void decline() {
+    if (!pause.isStopped()) {
+      log.add(breakingOff(Stage.DECLINED), () -> {});
+    }
+  }
+
+  private Progress breakingOff(Stage stage) {
+    pause.stop();
+    Progress.Builder progress = record(step().setEnd(stage));
+    return (hasRequeued ? progress.setAlarm(lastingAlarm(Optional.empty())) : progress).build();
+  }
+
+  private void search(BiConsumer<Search.Found, Runnable> found, Consumer<Search.Outcome> done) {
     Consumer<Search.Outcome> unlessSilent =
         outcome -> {
           if (outcome.lack().getComplete()
@@ -217,43 +243,56 @@ public final class Rewinder {
     }
   }
 
-  private void requeue(List<StoredQueueEntry> entries, Runnable then) {
+  private void requeue(Search.Found found, Runnable then) {
     List<String> full = ports.log().votersShortOfDisk();
-    if (entries.isEmpty()) {
+    if (!mayGoOn(found.soFar().toBuilder().setComplete(true).build())) {
+      decline();
+    } else if (found.entries().isEmpty()) {
       then.run();
     } else if (full.isEmpty()) {
-      log.add(record(step().addAllRequeued(entries)).build(), then);
+      hasRequeued = true;
+      log.add(record(step().addAllRequeued(found.entries())).build(), then);
     } else {
-      pause.after("The disks of " + full + " are full.", () -> requeue(entries, then));
+      pause.after("The disks of " + full + " are full.", () -> requeue(found, then));
     }
   }
 
   /** A lost witness is no longer confirmed, and would raise the alarm anew. */
   private void end(Search.Outcome outcome) {
-    boolean isComplete = outcome.lack().getComplete() && !mayLackOtherThings();
+    if (queue.rewinds().hasLostItsProof()) {
+      decline();
+      return;
+    }
+    boolean isComplete = isComplete(outcome);
     RewindStep.Builder step = step().setEnd(isComplete ? Stage.COMPLETE : Stage.INCOMPLETE);
     Progress.Builder progress = record(step).addAllDismissedSlots(outcome.lostSlots());
-    if (!isComplete && queue.witnesses().alarm().isEmpty()) {
-      outcome.proof().map(this::noticedNow).ifPresent(progress::setAlarm);
+    if (!isComplete) {
+      progress.setAlarm(lastingAlarm(outcome.proof()).setAnswered(true));
     }
     log.add(progress.setFenceMade(queue.mayHaveBeenOffered()).build(), () -> {});
   }
 
-  private RestoreAlarm noticedNow(RestoreAlarm alarm) {
-    return alarm.toBuilder().setNoticedMs(ports.wallClock().getAsLong()).build();
-  }
-
-  /** Adopted rows leave no token, and a token that was taken is no loss of the database's. */
-  private boolean mayLackOtherThings() {
+  /**
+   * One that only a comparison ends. What is queued again heals the newest losses, so that a later
+   * rewind might find nothing amiss once the older updates are no longer kept.
+   */
+  private RestoreAlarm.Builder lastingAlarm(Optional<RestoreAlarm> proof) {
+    RestoreAlarm.Builder raised =
+        proof.orElse(RestoreAlarm.getDefaultInstance()).toBuilder()
+            .setNoticedMs(ports.wallClock().getAsLong());
     return queue
         .witnesses()
         .alarm()
-        .filter(
-            alarm ->
-                queue.database().getImporting()
-                    || alarm.getLost().getEntity().isEmpty()
-                    || alarm.getDatabaseToken() >= alarm.getLost().getToken())
-        .isPresent();
+        .map(RestoreAlarm::toBuilder)
+        .orElse(raised)
+        .setEarlier(Witness.getDefaultInstance());
+  }
+
+  /** Adopted rows leave no token, and neither does all that an alarm may stand for. */
+  private boolean isComplete(Search.Outcome outcome) {
+    Optional<Witness> lost = queue.witnesses().alarm().map(Witnesses::firstLostUnder);
+    return outcome.lack().getComplete()
+        && lost.filter(it -> queue.database().getImporting() || it.getEntity().isEmpty()).isEmpty();
   }
 
   private RewindStep.Builder step() {

@@ -4,11 +4,13 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.port.KeptUpdates.Listed;
 import io.fencepost.core.port.KeptUpdates.Listing;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
+import io.fencepost.core.state.Witnesses;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptEntries;
@@ -61,12 +63,17 @@ final class Search {
     }
   }
 
+  /**
+   * @param soFar has only the times of what it has found lacking, on this page and before
+   */
+  record Found(List<StoredQueueEntry> entries, Lack soFar) {}
+
   private final ApplyQueue queue;
   private final HashRange range;
   private final Ports ports;
   private final Pause pause;
   private final Links links;
-  private final BiConsumer<List<StoredQueueEntry>, Runnable> found;
+  private final BiConsumer<Found, Runnable> found;
   private final Consumer<Outcome> done;
   private final Lack.Builder lack = Lack.newBuilder();
   private final ArrayDeque<Listed> blocks = new ArrayDeque<>();
@@ -96,7 +103,7 @@ final class Search {
       Ports ports,
       Expectations expectations,
       Pause pause,
-      BiConsumer<List<StoredQueueEntry>, Runnable> found,
+      BiConsumer<Found, Runnable> found,
       Consumer<Outcome> done) {
     this.queue = queue;
     this.range = range;
@@ -124,7 +131,7 @@ final class Search {
   }
 
   private List<Witness> parkedAsBehind() {
-    return queue.backlog().parkedChains(Integer.MAX_VALUE).stream()
+    return Streams.stream(queue.backlog().allParkedChains())
         .filter(chain -> chain.getReason() == ParkedChain.Reason.DATABASE_BEHIND)
         .map(chain -> write(chain.getEntity(), chain.getToken()))
         .toList();
@@ -138,6 +145,7 @@ final class Search {
     writes.addAll(witnesses);
     writes.add(last);
     queue.witnesses().alarm().map(RestoreAlarm::getLost).ifPresent(writes::add);
+    queue.witnesses().alarm().map(Witnesses::firstLostUnder).ifPresent(writes::add);
     writes.removeIf(it -> it.getEntity().isEmpty());
     links.lookFor(
         writes,
@@ -209,7 +217,8 @@ final class Search {
     }
     long reachedMillis = page.get(page.size() - 1).getConfirmedMs();
     boolean mayStop = reachedMillis < calmBeforeMillis - OVERLAP_MILLIS && isComplete();
-    found.accept(taken, () -> pause.goOn(mayStop ? this::finish : this::readPage));
+    found.accept(
+        new Found(taken, lack.build()), () -> pause.goOn(mayStop ? this::finish : this::readPage));
   }
 
   private void noteLacking(KeptBlock block, boolean isLost) {

@@ -112,6 +112,12 @@ public final class Backlog {
     return parkedChainsAfter("", most);
   }
 
+  /** It holds one page at a time. Those that it has passed may be unparked meanwhile. */
+  public Iterable<ParkedChain> allParkedChains() {
+    return Pages.of(
+        (last, most) -> parkedChainsAfter(last.map(ParkedChain::getEntity).orElse(""), most));
+  }
+
   /** From the first, if the entity is empty. */
   public List<ParkedChain> parkedChainsAfter(String entity, int most) {
     List<ParkedChain> chains = new ArrayList<>();
@@ -175,13 +181,14 @@ public final class Backlog {
 
   /** Returns how many there were. */
   int unparkEach(Predicate<String> entities) {
-    List<String> chosen =
-        parkedChains(Integer.MAX_VALUE).stream()
-            .map(ParkedChain::getEntity)
-            .filter(entities)
-            .toList();
-    chosen.forEach(this::unpark);
-    return chosen.size();
+    int unparked = 0;
+    for (ParkedChain chain : allParkedChains()) {
+      if (entities.test(chain.getEntity())) {
+        unpark(chain.getEntity());
+        unparked++;
+      }
+    }
+    return unparked;
   }
 
   void clear() {

@@ -34,12 +34,23 @@ public final class EarlierOffers {
     return control.getFenceWentBack()
         || control.getDataWentBack()
         || control.getTokensWentBack()
-        || control.getRunUndecided();
+        || control.getRunUndecided()
+        || control.getClearAlarmsCount() > 0;
   }
 
   /** For a leader: no queued update has a higher token, and all later ones will. */
   public long queuedThrough() {
     return queuedThrough;
+  }
+
+  /** The fence has lost tokens while the updates up to this one were queued. */
+  public long doubtedThrough() {
+    return known.getDoubtedThrough();
+  }
+
+  /** How much of that is known to have arisen on the noted server. */
+  public long doubtedBeforeFailOver() {
+    return known.getBeforeFailOverThrough();
   }
 
   /** For a leader, of updates that it has lent. Its own node's target knows nothing of those. */
@@ -97,7 +108,9 @@ public final class EarlierOffers {
     if (!mayBeRepeat && !isDoubted) {
       return write;
     }
-    boolean isUndone = known.getFenceLostThrough() < token && token <= known.getUndoneThrough();
+    boolean isUndone =
+        Math.max(known.getFenceLostThrough(), known.getUndoneAbove()) < token
+            && token <= known.getUndoneThrough();
     return write.toBuilder()
         .setMayBeRepeat(mayBeRepeat)
         .setFenceWentBack(isDoubted)
@@ -112,7 +125,7 @@ public final class EarlierOffers {
     queuedThrough = offeredByOthersThrough;
     if (followsLostPast) {
       known.setLostPastThrough(queuedThrough);
-      for (ParkedChain chain : backlog.parkedChains(Integer.MAX_VALUE)) {
+      for (ParkedChain chain : backlog.allParkedChains()) {
         known.putParkedInBackup(chain.getEntity(), chain.getToken());
       }
     }
@@ -132,6 +145,14 @@ public final class EarlierOffers {
       forgetWhatWasAllowed();
     }
     doubt(progress.getDoubtedThrough());
+    long older = Math.max(doubtedBeforeFailOver(), progress.getDoubtedBeforeFailOver());
+    known.setBeforeFailOverThrough(Math.min(older, doubtedThrough()));
+  }
+
+  /** A rewind speaks only of the loss that it has dealt with, and so lifts no older doubt. */
+  void rewound(boolean unasked, long tokenCeiling) {
+    long older = Math.max(known.getOutlastedThrough(), unasked ? doubtedBeforeFailOver() : 0);
+    undo(older, tokenCeiling);
   }
 
   void replay(QueueControl control) {
@@ -140,15 +161,15 @@ public final class EarlierOffers {
       doubt(control.getQueuedThrough());
       known.setFenceLostThrough(control.getQueuedThrough());
     } else if (control.getDataWentBack()) {
-      known
-          .setDoubtedThrough(known.getFenceLostThrough())
-          .setUndoneThrough(control.getQueuedThrough());
+      undo(0, control.getQueuedThrough());
     } else if (control.getTokensWentBack()) {
       doubt(control.getQueuedThrough());
     } else if (control.getRunUndecided() && control.hasRetryEntity()) {
       known.putAllowed(control.getRetryEntity(), control.getQueuedThrough());
     } else if (control.getRunUndecided()) {
       known.clearAllowed().setAllowedThrough(control.getQueuedThrough());
+    } else if (control.getClearAlarmsCount() > 0) {
+      known.setOutlastedThrough(Math.min(doubtedThrough(), control.getQueuedThrough()));
     }
   }
 
@@ -157,6 +178,16 @@ public final class EarlierOffers {
     if (now.getSerializedSize() > 0) {
       image.setEarlierOffers(now);
     }
+  }
+
+  /** Whatever the updates between those tokens had done has gone back with the fence. */
+  private void undo(long above, long through) {
+    known
+        .setDoubtedThrough(Math.max(known.getFenceLostThrough(), above))
+        .setBeforeFailOverThrough(Math.min(doubtedBeforeFailOver(), above))
+        .setOutlastedThrough(Math.min(known.getOutlastedThrough(), above))
+        .setUndoneAbove(above)
+        .setUndoneThrough(through);
   }
 
   private void doubt(long through) {

@@ -82,6 +82,15 @@ public final class GivenUp {
     return found;
   }
 
+  /** It holds one page at a time. */
+  Iterable<GiveUp> all() {
+    return Pages.of(
+        (last, most) -> {
+          GiveUp from = last.orElse(GiveUp.getDefaultInstance());
+          return after(from.getEntity(), from.getToken(), most);
+        });
+  }
+
   /** Whether that entry of the queue is to be delivered without its data. It reads no disk. */
   public boolean isTokenOnly(QueueEntry entry) {
     // A rewind queues a given-up update with nothing but its token.
@@ -125,7 +134,7 @@ public final class GivenUp {
 
   void drop(Predicate<String> givenAway) {
     undelivered.keySet().removeIf(givenAway);
-    for (GiveUp giveUp : after("", 0, Integer.MAX_VALUE)) {
+    for (GiveUp giveUp : all()) {
       if (givenAway.test(giveUp.getEntity())) {
         storage.delete(Table.PARKED, key(giveUp));
       }

@@ -68,6 +68,14 @@ public final class Rewinds {
     return latest;
   }
 
+  /**
+   * Whether nobody has asked for the one under way, and an operator has since taken the database in
+   * hand. Whatever it lacks from then on may be meant so.
+   */
+  public boolean hasLostItsProof() {
+    return isUnderWay() && latest.getUnasked() && !latest.getDoubted() && epoch().isEmpty();
+  }
+
   public boolean hasBegun(long id) {
     return ids.contains(id);
   }
@@ -174,9 +182,8 @@ public final class Rewinds {
 
   /** Whatever an earlier offer of a queued update has done has gone back with its token. */
   private void goOnAsAfterRestore(long tokenCeiling) {
-    QueueControl.Builder word = QueueControl.newBuilder().setDataWentBack(true);
-    queue.earlierOffers().replay(word.setQueuedThrough(tokenCeiling).build());
-    for (ParkedChain chain : queue.backlog().parkedChains(Integer.MAX_VALUE)) {
+    queue.earlierOffers().rewound(latest.getUnasked(), tokenCeiling);
+    for (ParkedChain chain : queue.backlog().allParkedChains()) {
       if (chain.getReason() == ParkedChain.Reason.DATABASE_BEHIND
           || chain.getReason() == ParkedChain.Reason.UNDECIDED) {
         queue.unpark(chain.getEntity());

@@ -65,6 +65,23 @@ public final class Witnesses {
     return Optional.ofNullable(alarm);
   }
 
+  /** That alarm as it is to be logged, so that it also stands for the one that it replaces. */
+  public RestoreAlarm following(RestoreAlarm next) {
+    return alarm == null ? next : next.toBuilder().setEarlier(firstLostUnder(alarm)).build();
+  }
+
+  /**
+   * The write that the database was first found to lack while the alarm has stood. It names no
+   * entity if no write can show that the alarm's cause is gone, as after a token that was taken.
+   */
+  public static Witness firstLostUnder(RestoreAlarm alarm) {
+    if (alarm.getLost().getEntity().isEmpty()
+        || alarm.getDatabaseToken() >= alarm.getLost().getToken()) {
+      return Witness.getDefaultInstance();
+    }
+    return alarm.hasEarlier() ? alarm.getEarlier() : alarm.getLost();
+  }
+
   /** The token of the last adoption, or 0 if a later write is a witness. */
   public long lastAdoption() {
     return lastAdoption;
@@ -95,7 +112,8 @@ public final class Witnesses {
 
   /** The lost write is a witness again, so the alarm returns unless it has really been repaired. */
   void clearAlarm(List<RestoreAlarm> dealtWith) {
-    if (alarm != null && dealtWith.contains(alarm)) {
+    if (alarm != null
+        && dealtWith.stream().map(Witnesses::asShown).anyMatch(asShown(alarm)::equals)) {
       if (!alarm.getLost().getEntity().isEmpty()) {
         add(alarm.getLost());
       }
@@ -114,6 +132,10 @@ public final class Witnesses {
     if (lastAdoption > 0) {
       image.setLastAdoption(lastAdoption).setAdoption(adoption);
     }
+  }
+
+  private static RestoreAlarm asShown(RestoreAlarm alarm) {
+    return alarm.toBuilder().clearEarlier().clearAnswered().build();
   }
 
   private void add(Witness witness) {

@@ -1,13 +1,12 @@
 package io.fencepost.harness.sim;
 
-import io.fencepost.protocol.ServerEpoch;
-import java.util.Optional;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.RestoreAlarm;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.FenceRule;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -48,6 +48,9 @@ final class DatabaseModel {
   final ServerHistory server = new ServerHistory();
 
   ToIntFunction<Write> laneOf = write -> 0;
+
+  /** It goes down once it has committed its next batch. */
+  boolean losesNextAnswer;
 
   private final World world;
   private final Database listing;
@@ -197,7 +200,11 @@ final class DatabaseModel {
               () -> {
                 List<Answer> answers = apply(node, writes);
                 long backMicros = world.delay(usualMicros);
-                if (node.life() == life) {
+                if (losesNextAnswer && !writes.isEmpty()) {
+                  losesNextAnswer = false;
+                  become(Health.DOWN);
+                  node.later(backMicros, fail);
+                } else if (node.life() == life) {
                   node.later(backMicros, () -> finish(offer, () -> done.accept(answers)));
                 }
               });

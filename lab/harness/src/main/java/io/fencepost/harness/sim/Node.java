@@ -1,7 +1,5 @@
 package io.fencepost.harness.sim;
 
-import io.fencepost.protocol.ServerEpoch;
-import java.util.Optional;
 import io.fencepost.core.Shard;
 import io.fencepost.core.marks.Marking;
 import io.fencepost.core.port.Databases;
@@ -16,12 +14,14 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.QueueImage;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.protocol.ShardImage;
 import io.fencepost.protocol.ShardMark;
 import io.fencepost.protocol.Split;
 import io.fencepost.protocol.Write;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,10 @@
 package io.fencepost.harness.sim;
 
-import java.util.stream.IntStream;
-import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.compare.RepairAttempt;
@@ -25,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +37,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BranchingHistoriesTest {
   private static final long SEEDS = Long.getLong("branching.seeds", 60);
   private static final String BILLING = "pharmacy";
-  private static final List<String> PATIENTS = IntStream.range(0, 8).mapToObj(it -> "patient/" + it).toList();
+  private static final List<String> PATIENTS =
+      IntStream.range(0, 8).mapToObj(it -> "patient/" + it).toList();
 
   enum Step {
     CHARGE,
@@ -193,10 +194,12 @@ class BranchingHistoriesTest {
     }
 
     private void undo(ServerHistory.Copy backup) {
-      PATIENTS.stream()
-          .flatMap(it -> billing.server.effectsOn(it).stream())
-          .filter(it -> !backup.effects().containsValue(it))
-          .forEach(undoneOnPurpose::add);
+      for (String patient : PATIENTS) {
+        long confirmed = confirmed(patient);
+        billing.server.effectsOn(patient).stream()
+            .filter(it -> it <= confirmed && !backup.effects().containsValue(it))
+            .forEach(undoneOnPurpose::add);
+      }
       billing.goBackTo(backup);
     }
 
@@ -208,12 +211,10 @@ class BranchingHistoriesTest {
       ServerHistory.Copy earlier = billing.copy();
       charge(PATIENTS.get(0));
       hospital.pass(Duration.ofSeconds(1));
-      billing.become(Health.HANGING);
+      billing.losesNextAnswer = true;
       String patient = PATIENTS.get(1);
       long token = charge(patient);
-      for (int look = 0; look < 600 && billing.tokenOf(patient) < token; look++) {
-        hospital.pass(Duration.ofMillis(100));
-      }
+      hospital.pass(Duration.ofSeconds(1));
       whilePaused(
           () -> {
             billing.become(Health.UP);
@@ -223,7 +224,7 @@ class BranchingHistoriesTest {
             endAlarm();
           });
       settle();
-      assertThat(billing.server.effectsOn(patient)).contains(token);
+      assertThat(billing.server.effectsOn(patient)).containsOnlyOnce(token);
       assertThat(queue().getParkedChainsList())
           .map(ParkedChain::getReason)
           .containsExactly(ParkedChain.Reason.UNDECIDED);
@@ -273,8 +274,11 @@ class BranchingHistoriesTest {
 
     /** The pause is confirmed once all offers have ended. */
     private void whilePaused(Runnable work) {
+      // A wish is lost while a rewind begins its reign.
+      hospital.pass(Duration.ofMillis(100));
       control(QueueControl.newBuilder().setPaused(true));
       hospital.pass(Duration.ofSeconds(2));
+      assertThat(queue().getState()).isEqualTo(QueueReport.State.PAUSED);
       work.run();
       control(QueueControl.newBuilder().setPaused(false));
     }
@@ -303,7 +307,8 @@ class BranchingHistoriesTest {
     }
 
     private Rewind latestRewind() {
-      return Iterables.getOnlyElement(hospital.group.nodes.get(0).shard().rewinds(), Rewind.getDefaultInstance());
+      return Iterables.getOnlyElement(
+          hospital.group.nodes.get(0).shard().rewinds(), Rewind.getDefaultInstance());
     }
 
     private QueueReport queue() {
