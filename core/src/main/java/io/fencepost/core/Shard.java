@@ -17,6 +17,7 @@ import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Formats;
 import io.fencepost.core.state.Lineage;
 import io.fencepost.core.state.Remnants;
+import io.fencepost.core.state.ReplicaView;
 import io.fencepost.core.state.Restored;
 import io.fencepost.core.state.Rewinds;
 import io.fencepost.core.state.ShardState;
@@ -199,12 +200,9 @@ public final class Shard {
         .collect(toMap(queue -> queue.database().getId(), ApplyQueue::bytes));
   }
 
-  /** The ids of the databases that are paused or have gone back, and so may have to be rewound. */
-  public List<Integer> databasesInDoubt() {
-    return state.queues().all().stream()
-        .filter(queue -> queue.isPaused() || queue.witnesses().alarm().isPresent())
-        .map(queue -> queue.database().getId())
-        .toList();
+  /** What the kept updates go by, as far as this replica has replayed. */
+  public ReplicaView view() {
+    return ReplicaView.of(state, queue -> reign != null && !reign.isDelivering(queue));
   }
 
   /** As far as this replica has replayed. */

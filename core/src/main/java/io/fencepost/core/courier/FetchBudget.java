@@ -1,14 +1,17 @@
 package io.fencepost.core.courier;
 
 import io.fencepost.core.port.Commons.Share;
+import io.fencepost.core.port.KeptUpdates;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds what all of a node's couriers have read of their backlogs. Each may always hold its
  * reign's share of a batch, and more while it holds less than is free, so that slow ones leave as
  * much as each of them has. Databases that are down get only the first half of that room, and give
- * back what they read before once it is scarce.
+ * back what they read before once it is scarce. None reads faster than the confirmed updates are
+ * kept.
  */
 public final class FetchBudget {
   private static final long MOST_OF_ONE_BYTES = 16 << 20;
@@ -16,12 +19,14 @@ public final class FetchBudget {
   private static final int USUAL_READ_BYTES = 4 << 20;
   private static final int LEAST_BATCH_BYTES = 32 << 10;
 
-  private final List<CatchUp> readers = new ArrayList<>();
+  private final List<LongSupplier> holders = new ArrayList<>();
   private final Share share;
+  private final KeptUpdates kept;
   private long ownBytes;
 
-  public FetchBudget(Share share) {
+  public FetchBudget(Share share, KeptUpdates kept) {
     this.share = share;
+    this.kept = kept;
   }
 
   Share share() {
@@ -36,12 +41,17 @@ public final class FetchBudget {
   }
 
   void add(CatchUp reader) {
-    readers.add(reader);
+    add(reader::bytesInHand);
+  }
+
+  /** Whatever it holds of backlogs is charged from now on. */
+  void add(LongSupplier bytesInHand) {
+    holders.add(bytesInHand);
   }
 
   /** After how many bytes a courier's next read must end, or 0 if it may begin none. */
   int roomToRead(long queuedBytes, long heldBytes, boolean mayBeDown) {
-    if (heldBytes >= MOST_OF_ONE_BYTES) {
+    if (heldBytes >= MOST_OF_ONE_BYTES || kept.isBehind()) {
       return 0;
     }
     long mostOfAll = mayBeDown ? MOST_OF_ALL_BYTES / 2 : MOST_OF_ALL_BYTES - heldBytes;
@@ -58,7 +68,7 @@ public final class FetchBudget {
   }
 
   private long bytesOfAll() {
-    ownBytes = readers.stream().mapToLong(CatchUp::bytesInHand).sum();
+    ownBytes = holders.stream().mapToLong(LongSupplier::getAsLong).sum();
     return share.noteFetched(ownBytes);
   }
 }

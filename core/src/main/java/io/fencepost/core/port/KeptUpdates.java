@@ -37,6 +37,9 @@ public interface KeptUpdates {
     long[] logIndexes();
 
     KeptOutline outline();
+
+    /** About what it holds of the heap. A backlog's values wait on disk. */
+    long heapBytes();
   }
 
   /** Of the log entry that is being replayed, or 0 if there is no use for that. */
@@ -44,8 +47,13 @@ public interface KeptUpdates {
     return 0;
   }
 
-  /** Replay asks before each {@link #keep}, and otherwise leaves a gap. It never waits. */
+  /** Replay asks before each {@link #keep}. False if this replica keeps nothing. */
   default boolean hasRoom() {
+    return false;
+  }
+
+  /** Whether so much has yet to be written that no catch-up is to add to it. */
+  default boolean isBehind() {
     return false;
   }
 

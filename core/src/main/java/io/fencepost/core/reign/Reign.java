@@ -134,7 +134,7 @@ public final class Reign {
     markers = marking.map(it -> new Markers(state, term, ports, it, proposals));
     mayPredateConflicts = markers.isPresent() && state.lineage().isBlank();
     Ports marked = markers.map(ports::with).orElse(ports);
-    fetchBudget = new FetchBudget(share);
+    fetchBudget = new FetchBudget(share, ports.kept());
     for (ApplyQueue queue : state.queues().all()) {
       Rewinder rewinder = new Rewinder(queue, state.range(), ports, proposals, expectations);
       rewinders.put(queue.database().getId(), rewinder);
@@ -390,7 +390,8 @@ public final class Reign {
     return couriers.stream().filter(it -> it.queue() == queue).findFirst().orElseThrow();
   }
 
-  private boolean isDelivering(ApplyQueue queue) {
+  /** False while that database is paused or down. */
+  public boolean isDelivering(ApplyQueue queue) {
     return couriers.stream().anyMatch(it -> it.queue() == queue && it.isDelivering());
   }
 

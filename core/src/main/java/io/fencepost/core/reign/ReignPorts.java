@@ -56,6 +56,11 @@ final class ReignPorts {
   private KeptUpdates guard(KeptUpdates kept) {
     return new KeptUpdates() {
       @Override
+      public boolean isBehind() {
+        return kept.isBehind();
+      }
+
+      @Override
       public void list(int database, HashRange range, long sinceMillis, Consumer<Listing> listed) {
         kept.list(database, range, sinceMillis, unlessEnded(listed));
       }

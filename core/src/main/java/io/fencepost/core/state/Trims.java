@@ -33,8 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Trims {
   private static final int FULL_BLOCK_BYTES = 512 << 10;
+  private static final int BYTES_BESIDE_KEY = 64;
 
-  private record Handed(Witness before, Supplier<List<QueueEntry>> updates) implements Trimmed {
+  private record Handed(Witness before, Supplier<List<QueueEntry>> updates, long heapBytes)
+      implements Trimmed {
     @Override
     public KeptEntries entries() {
       return asKept(before, updates.get());
@@ -136,12 +138,14 @@ public final class Trims {
     keep(
         progress.getConfirmedBacklogList(),
         BacklogEntryId::getBytes,
+        id -> id.getSerializedSize() + BYTES_BESIDE_KEY,
         id -> write(id.getEntity(), id.getToken()),
         queue.backlog()::entriesLater,
         block,
         kept);
     keep(
         ofLine(progress),
+        QueueEntry::bytes,
         QueueEntry::bytes,
         entry -> write(entry.entity(), entry.token()),
         entries -> () -> entries,
@@ -163,13 +167,16 @@ public final class Trims {
   private <T> void keep(
       List<T> updates,
       ToIntFunction<T> bytesOf,
+      ToIntFunction<T> heapBytesOf,
       Function<T, Witness> writeOf,
       Function<List<T>, Supplier<List<QueueEntry>>> later,
       KeptBlock.Builder block,
       KeptUpdates kept) {
     for (int from = 0, until = 0; from < updates.size(); from = until) {
       long bytes = 0;
+      long heapBytes = 0;
       while (until < updates.size() && bytes < FULL_BLOCK_BYTES) {
+        heapBytes += heapBytesOf.applyAsInt(updates.get(until));
         bytes += bytesOf.applyAsInt(updates.get(until++));
       }
       if (kept.hasRoom()) {
@@ -177,7 +184,7 @@ public final class Trims {
         kept.keep(
             block.setFirst(count).setCount(until - from).build(),
             bytes,
-            new Handed(last, Suppliers.memoize(entries::get)));
+            new Handed(last, Suppliers.memoize(entries::get), heapBytes));
       }
       count += until - from;
       last = writeOf.apply(updates.get(until - 1));

@@ -6,8 +6,11 @@ import io.fencepost.protocol.BlockPage;
 import io.fencepost.protocol.KeptGrpc;
 import io.fencepost.protocol.ListBlocksRequest;
 import io.fencepost.protocol.ReadBlocksRequest;
+import io.fencepost.protocol.StandingsReport;
+import io.fencepost.protocol.StandingsRequest;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
 
 /** Gives another node the updates that this one keeps. */
 final class KeptService extends KeptGrpc.KeptImplBase {
@@ -25,6 +28,11 @@ final class KeptService extends KeptGrpc.KeptImplBase {
   @Override
   public void readBlocks(ReadBlocksRequest request, StreamObserver<BlockContents> observer) {
     AdminService.reply(observer, files().read(request));
+  }
+
+  @Override
+  public void tellStandings(StandingsRequest request, StreamObserver<StandingsReport> observer) {
+    AdminService.reply(observer, CompletableFuture.completedFuture(files().standings()));
   }
 
   private KeptFiles files() {

@@ -56,6 +56,6 @@ public final class DiskRoom {
    */
   public static long bytesForBacklogs(Room room, long heldBytes) {
     return (long)
-        (Math.max(0, room.freeBytes() + heldBytes - room.reserveBytes()) * SHARE_FOR_BACKLOGS);
+        (Math.max(0, room.usableBytes() + heldBytes - room.reserveBytes()) * SHARE_FOR_BACKLOGS);
   }
 }

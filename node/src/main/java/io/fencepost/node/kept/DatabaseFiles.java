@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import io.fencepost.node.base.DurableFiles;
 import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptReport;
+import io.fencepost.protocol.Standing;
 import io.fencepost.protocol.StoredBlock;
 import io.fencepost.targets.rocks.DurableFolders;
 import java.io.IOException;
@@ -12,12 +13,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,30 +36,33 @@ final class DatabaseFiles {
   private static final long NO_SEGMENTS = -SEGMENTS;
 
   /**
-   * @param endedMillis by the wall clock
-   * @param endedAtAge what {@link #ageMillis} was then
+   * @param endedAtAge what the {@link WriteClock} read then
    */
   private record Closed(
-      long number, long bytes, long endedMillis, long endedAtAge, long firstSegment) {}
+      long number, long bytes, long endedMillis, long endedAtAge, long firstSegment) {
+    Closed endedBy(long age) {
+      return new Closed(number, bytes, endedMillis, Math.min(endedAtAge, age), firstSegment);
+    }
+  }
 
   private final int database;
   private final Path folder;
   private final Spares spares;
-  private final ArrayDeque<Closed> closed = new ArrayDeque<>();
+  private final LongSupplier clockMillis;
+  private final LongSupplier wallClock;
+  private final List<Closed> closed = new ArrayList<>();
   private final Blocks unwritten = new Blocks();
+  private final Runs runs = new Runs();
+  private final WriteClock age;
+  private Standing standing = Standing.STANDING_UNSPECIFIED;
 
-  // Both by the first hash of a shard.
-  private final Map<Long, Long> nextNumbers = new HashMap<>();
-  private final Map<Long, Long> gapsMillis = new HashMap<>();
+  /** What was added up to this time may have gone. */
+  private long goneThroughMillis = Long.MIN_VALUE;
 
-  /** Runs only while the database is well. All files are new to a node that has just started. */
-  private long ageMillis;
-
-  private long wholeSinceMillis;
   private long closedBytes;
   private long number;
   private boolean isOpen;
-  private boolean lacksRoom;
+  private long lacksRoomUntilAge;
   private boolean hasDurableFolder;
   private @Nullable FileChannel file;
   private long writtenBytes;
@@ -67,13 +71,16 @@ final class DatabaseFiles {
   private long unwrittenSinceMillis;
 
   /**
-   * @param startMillis since when this node has kept all, unless it has older files
+   * @param clockMillis monotonic. The wall clock only names the files
    */
-  DatabaseFiles(int database, Path folder, Spares spares, long startMillis) {
+  DatabaseFiles(
+      int database, Path folder, Spares spares, LongSupplier clockMillis, LongSupplier wallClock) {
     this.database = database;
     this.folder = folder;
     this.spares = spares;
-    wholeSinceMillis = startMillis;
+    this.clockMillis = clockMillis;
+    this.wallClock = wallClock;
+    age = new WriteClock(clockMillis.getAsLong());
   }
 
   static Path pathOf(Path folder, long number) {
@@ -92,7 +99,7 @@ final class DatabaseFiles {
             .toList();
   }
 
-  /** Takes over what an earlier process has left. */
+  /** Takes over what an earlier process has left. It all has its whole time again. */
   void load() throws IOException {
     for (Path spare : MoreFiles.listFiles(folder)) {
       if (spare.toString().endsWith(Spares.SUFFIX)) {
@@ -102,9 +109,9 @@ final class DatabaseFiles {
     for (long found : numbersIn(folder)) {
       Path path = pathOf(folder, found);
       number = found;
-      wholeSinceMillis = Math.min(wholeSinceMillis, found);
       firstSegment = Blocks.firstSegmentOf(path, database, found).orElse(NO_SEGMENTS);
-      noteClosed(Files.size(path), Files.getLastModifiedTime(path).toMillis());
+      long agoMillis = wallClock.getAsLong() - Files.getLastModifiedTime(path).toMillis();
+      noteClosed(Files.size(path), clockMillis.getAsLong() - Math.max(0, agoMillis));
     }
   }
 
@@ -120,22 +127,60 @@ final class DatabaseFiles {
     return unwritten.length() == 0 ? Long.MAX_VALUE : unwrittenSinceMillis;
   }
 
-  /** For how long the database has been well since the oldest file ended, or -1 if none has. */
+  /** For how long the database has taken writes since the oldest file ended, or -1 if none has. */
   long oldestAgeMillis() {
-    return closed.isEmpty() ? -1 : ageMillis - closed.getFirst().endedAtAge();
+    return closed.isEmpty() ? -1 : age.millis() - closed.get(0).endedAtAge();
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  WriteClock age() {
+    return age;
+  }
+
+  Runs runs() {
+    return runs;
+  }
+
+  /** Whether its oldest file gives way to anything that needs the room. */
+  boolean yields() {
+    return !closed.isEmpty() && !isPinned(closed.get(0));
+  }
+
+  long yieldingBytes() {
+    return closed.stream().filter(it -> !isPinned(it)).mapToLong(Closed::bytes).sum();
+  }
+
+  /** The number of the oldest file that is pinned. */
+  Optional<Long> firstPinned() {
+    return closed.stream()
+        .filter(this::isPinned)
+        .map(Closed::number)
+        .findFirst()
+        .or(() -> isOpen ? Optional.of(number) : Optional.empty());
+  }
+
+  private boolean isPinned(Closed ended) {
+    return standing == Standing.STANDING_WENT_BACK
+        || standing == Standing.STANDING_REWINDING
+        || age.millis() - ended.endedAtAge() < WriteClock.LAST_MINUTE_MILLIS;
   }
 
   /** Whether the oldest file may point into that segment. */
   boolean oldestNeeds(long segment) {
     return closed.isEmpty()
         ? isOpen && spans(firstSegment, segment)
-        : spans(closed.getFirst().firstSegment(), segment);
+        : spans(closed.get(0).firstSegment(), segment);
   }
 
   /** Adds the segments that its files may point into. */
-  void addNeeded(Set<Long> segments) {
+  void addNeeded(Set<Long> segments, boolean onlyPinned) {
     LongStream.concat(
-            closed.stream().mapToLong(Closed::firstSegment),
+            closed.stream()
+                .filter(it -> !onlyPinned || isPinned(it))
+                .mapToLong(Closed::firstSegment),
             LongStream.of(isOpen ? firstSegment : NO_SEGMENTS))
         .forEach(first -> LongStream.range(first, first + SEGMENTS).forEach(segments::add));
   }
@@ -144,9 +189,9 @@ final class DatabaseFiles {
    * Whether the next block may point into those segments. It ends the open file if that helps. A
    * replica that is far behind the others must write its updates out.
    */
-  boolean allows(long lowest, long highest, long wallMillis) throws IOException {
+  boolean allows(long lowest, long highest) throws IOException {
     if (highest >= firstSegment + SEGMENTS) {
-      end(wallMillis);
+      end();
     }
     if (!isOpen) {
       // Other shards' blocks may begin a little earlier.
@@ -159,27 +204,21 @@ final class DatabaseFiles {
     return first <= segment && segment < first + SEGMENTS;
   }
 
-  void add(KeptBlock block, StoredBlock content, long nowMillis, long wallMillis)
-      throws IOException {
-    long shard = block.getRange().getFrom();
-    Long expected = nextNumbers.put(shard, block.getFirst() + block.getCount());
-    if (expected != null && expected < block.getFirst()) {
-      gapsMillis.put(shard, wallMillis);
-    }
+  void add(KeptBlock block, StoredBlock content) throws IOException {
     if (!isOpen) {
       isOpen = true;
       firstSegment = content.hasPlaces() ? firstSegment : NO_SEGMENTS;
-      number = Math.max(number + 1, wallMillis);
-      begunAtAge = ageMillis;
+      number = Math.max(number + 1, wallClock.getAsLong());
+      begunAtAge = age.millis();
     }
     if (unwritten.length() == 0) {
-      unwrittenSinceMillis = nowMillis;
+      unwrittenSinceMillis = clockMillis.getAsLong();
     }
     unwritten.add(block, content, number, firstSegment);
   }
 
   /** Makes all that was added durable. */
-  void write(long wallMillis) throws IOException {
+  void write() throws IOException {
     if (unwritten.length() == 0) {
       return;
     }
@@ -197,37 +236,49 @@ final class DatabaseFiles {
     unwritten.clear();
     file.force(false);
     if (writtenBytes >= FULL_FILE_BYTES) {
-      end(wallMillis);
+      end();
     }
   }
 
-  /** The database has been well for so much longer. A quiet one's file must end to expire. */
-  void age(long millis, long mostOpenMillis, long wallMillis) throws IOException {
-    ageMillis += millis;
-    if (ageMillis - begunAtAge >= mostOpenMillis) {
-      end(wallMillis);
+  /** That time has passed. A quiet database's file must end to expire. */
+  void pass(long millis, Standing now, long mostOpenMillis) throws IOException {
+    standing = now;
+    if (now == Standing.STANDING_TAKES_WRITES) {
+      age.advance(millis, clockMillis.getAsLong());
     }
+    if (age.millis() - begunAtAge >= mostOpenMillis) {
+      end();
+    }
+  }
+
+  /** Another node has seen the database take writes for a whole minute since that time. */
+  void lastMinuteBegan(long millis) {
+    long minuteAgo = age.millis() - WriteClock.LAST_MINUTE_MILLIS;
+    closed.replaceAll(it -> it.endedMillis() <= millis ? it.endedBy(minuteAgo) : it);
   }
 
   /** Ends the file that is being written, if there is one. */
-  void end(long wallMillis) throws IOException {
-    write(wallMillis);
+  void end() throws IOException {
+    write();
     try (FileChannel ending = file) {
       if (ending != null) {
         long bytes = writtenBytes;
-        forgetOpenFile(wallMillis);
+        forgetOpenFile();
         ending.truncate(bytes);
       }
     }
   }
 
   /** After a failed write. What was not written is a gap. */
-  void abandonOpenFile(long wallMillis) {
-    wholeSinceMillis = isOpen ? wallMillis : wholeSinceMillis;
+  void abandonOpenFile() {
+    if (isOpen) {
+      goneThroughMillis = clockMillis.getAsLong();
+      lacksRoomUntilAge = age.millis() + WriteClock.LAST_MINUTE_MILLIS;
+    }
     unwritten.clear();
     try (FileChannel ending = file) {
       if (ending != null) {
-        forgetOpenFile(wallMillis);
+        forgetOpenFile();
       }
     } catch (IOException failedAgain) {
       // It is closed all the same.
@@ -236,14 +287,15 @@ final class DatabaseFiles {
   }
 
   /** There must be a file that has ended. */
-  void dropOldest(long nowMillis, boolean lacksRoom) throws IOException {
-    this.lacksRoom = lacksRoom;
-    Closed oldest = closed.removeFirst();
+  void dropOldest(boolean lacksRoom) throws IOException {
+    if (lacksRoom) {
+      lacksRoomUntilAge = age.millis() + WriteClock.LAST_MINUTE_MILLIS;
+    }
+    Closed oldest = closed.remove(0);
     closedBytes -= oldest.bytes();
-    wholeSinceMillis = Math.max(wholeSinceMillis, oldest.endedMillis());
-    gapsMillis.values().removeIf(millis -> millis <= wholeSinceMillis);
+    goneThroughMillis = Math.max(goneThroughMillis, oldest.endedMillis());
     if (oldest.bytes() >= FULL_FILE_BYTES) {
-      spares.add(pathOf(folder, oldest.number()), oldest.bytes(), nowMillis);
+      spares.add(pathOf(folder, oldest.number()), oldest.bytes(), clockMillis.getAsLong());
     } else {
       Files.deleteIfExists(pathOf(folder, oldest.number()));
     }
@@ -252,26 +304,29 @@ final class DatabaseFiles {
   /**
    * @param logBytes its share of the log's files
    */
-  KeptReport report(long logBytes, long wallMillis) {
+  KeptReport report(long logBytes) {
+    long nowMillis = clockMillis.getAsLong();
     KeptReport.Builder report =
         KeptReport.newBuilder()
             .setDatabase(database)
             .setBytes(bytes() + logBytes)
-            .setLacksRoom(lacksRoom)
-            .setWindowMs(Math.max(0, wallMillis - wholeSinceMillis));
-    gapsMillis.forEach((shard, at) -> report.putShorterMs(shard, Math.max(0, wallMillis - at)));
+            .setLacksRoom(age.millis() < lacksRoomUntilAge);
+    runs.sinceMillis()
+        .forEach(
+            (shard, since) ->
+                report.putWindowsMs(shard, nowMillis - Math.max(since, goneThroughMillis)));
     return report.build();
   }
 
-  private void forgetOpenFile(long wallMillis) {
-    noteClosed(writtenBytes, wallMillis);
+  private void forgetOpenFile() {
+    noteClosed(writtenBytes, clockMillis.getAsLong());
     file = null;
     isOpen = false;
     writtenBytes = 0;
   }
 
   private void noteClosed(long bytes, long endedMillis) {
-    closed.add(new Closed(number, bytes, endedMillis, ageMillis, firstSegment));
+    closed.add(new Closed(number, bytes, endedMillis, age.millis(), firstSegment));
     closedBytes += bytes;
   }
 }

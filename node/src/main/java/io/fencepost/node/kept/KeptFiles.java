@@ -2,32 +2,35 @@ package io.fencepost.node.kept;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.KeptUpdates.Trimmed;
+import io.fencepost.core.state.ReplicaView;
 import io.fencepost.node.base.Fatal;
 import io.fencepost.node.health.Room;
 import io.fencepost.protocol.BlockContents;
 import io.fencepost.protocol.BlockPage;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.KeptBlock;
+import io.fencepost.protocol.KeptEntries;
 import io.fencepost.protocol.KeptReport;
 import io.fencepost.protocol.ListBlocksRequest;
 import io.fencepost.protocol.ReadBlocksRequest;
+import io.fencepost.protocol.Standing;
+import io.fencepost.protocol.StandingsReport;
 import io.fencepost.raft.log.EntryPlace;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -46,12 +49,19 @@ public final class KeptFiles implements AutoCloseable {
   private static final long HURRIED_BYTES = 256 << 10;
 
   private static final long PATIENCE_MILLIS = 5_000;
-  private static final long HOLD_MILLIS = 3_000;
+  private static final long ASK_PEERS_MILLIS = 1_000;
+
+  /** Peers hear of no review that is older. */
+  private static final long TOLD_MILLIS = 2_000;
+
   private static final long MOST_WAITING_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-  private record Waiting(
-      KeptBlock block, Trimmed trimmed, Function<long[], List<EntryPlace>> log) {}
+  /** So that a flood still lets it expire files, and answer. */
+  private static final long LONGEST_TAKING_MILLIS = 100;
+
+  /** Work for the writer, which it does in the order in which it was handed over. */
+  private record Waiting(long bytes, long heapBytes, Runnable work) {}
 
   private record Awaited(long millis, CompletableFuture<Void> written) {}
 
@@ -62,12 +72,17 @@ public final class KeptFiles implements AutoCloseable {
   private final KeptReader reader;
   private final ScheduledExecutorService thread;
   private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
-  private final AtomicLong waitingBytes = new AtomicLong();
+  private final Inflow inflow = new Inflow(MOST_WAITING_BYTES);
+  private final Standings standings = new Standings(KeptFiles::now);
+  private final Carrier carrier;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final AtomicBoolean isWoken = new AtomicBoolean();
   private final ArrayDeque<Awaited> awaited = new ArrayDeque<>();
-  private final Map<Integer, Long> heldUntilMillis = new ConcurrentHashMap<>();
   private final CompletableFuture<KeptSources> sources = new CompletableFuture<>();
-  private volatile List<Integer> listed = List.of();
+  private volatile Optional<List<Integer>> listed = Optional.empty();
+  private volatile StandingsReport told = StandingsReport.getDefaultInstance();
+  private volatile long toldMillis;
+  private volatile long yieldingBytes;
   private volatile List<KeptReport> reports = List.of();
 
   public KeptFiles(Path root, Path log, Settings settings, Supplier<Room> room) {
@@ -78,6 +93,7 @@ public final class KeptFiles implements AutoCloseable {
         new KeptWriter(
             root, log, settings.retainMillis(), KeptFiles::now, System::currentTimeMillis);
     reader = new KeptReader(root);
+    carrier = new Carrier(this, room);
     thread =
         new ScheduledThreadPoolExecutor(
             1,
@@ -86,10 +102,25 @@ public final class KeptFiles implements AutoCloseable {
     run(writer::load, 0);
     var unused =
         thread.scheduleWithFixedDelay(guarded(this::review), 0, REVIEW_MILLIS, MILLISECONDS);
+    unused =
+        thread.scheduleWithFixedDelay(guarded(this::askPeers), 0, ASK_PEERS_MILLIS, MILLISECONDS);
   }
 
-  public boolean hasRoom() {
-    return settings.retainMillis() > 0 && waitingBytes.get() < MOST_WAITING_BYTES;
+  boolean keepsAny() {
+    return settings.retainMillis() > 0;
+  }
+
+  boolean isBehind() {
+    return inflow.isBehind();
+  }
+
+  /** Completes once the next log entry may be replayed. */
+  public CompletableFuture<Void> whenRoom() {
+    return inflow.room();
+  }
+
+  public Carrier carrier() {
+    return carrier;
   }
 
   /**
@@ -98,45 +129,60 @@ public final class KeptFiles implements AutoCloseable {
    * @param log says where the shard's entries lie
    */
   void keep(KeptBlock block, Trimmed trimmed, Function<long[], List<EntryPlace>> log) {
-    waitingBytes.addAndGet(block.getBytes());
-    waiting.add(new Waiting(block, trimmed, log));
-    wake();
+    handOver(
+        block.getBytes(),
+        trimmed.heapBytes(),
+        () -> writer.add(block, trimmed, log.apply(trimmed.logIndexes())));
+  }
+
+  void keepCarried(KeptBlock block, KeptEntries entries) {
+    int bytes = entries.getSerializedSize();
+    handOver(bytes, bytes, () -> writer.addCarried(block, entries));
+  }
+
+  /** Each replica's thread calls it every second or so. */
+  public void note(int shard, ReplicaView view, boolean keepsUp) {
+    handOver(
+        0,
+        0,
+        () -> {
+          standings.note(shard, view, keepsUp);
+          writer.note(view);
+        });
   }
 
   /**
    * For a snapshot, after which replay would not bring them again. Completes once all that was
-   * handed over before is durable, or has taken too long.
+   * handed over before is durable.
    */
   public CompletableFuture<Void> whenWritten() {
-    return whenSurelyWritten().completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS);
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    handOver(0, 0, () -> awaited.add(new Awaited(now(), written)));
+    return written;
   }
 
-  /** The same, however long it takes. */
-  public CompletableFuture<Void> whenSurelyWritten() {
-    CompletableFuture<Void> written = new CompletableFuture<>();
-    run(
-        () -> {
-          takeWaiting();
-          awaited.add(new Awaited(now(), written));
-          write();
-        },
-        0);
-    return written;
+  /** The same, with all that it is still to fetch from other nodes. */
+  public CompletableFuture<Void> whenAtRest() {
+    return carrier.whenIdle().thenCompose(idle -> whenWritten());
   }
 
   /** It has all that was handed over before. */
   public CompletableFuture<BlockPage> list(ListBlocksRequest request) {
-    CompletableFuture<Void> written = new CompletableFuture<>();
-    run(
+    CompletableFuture<Optional<Long>> fromFile = new CompletableFuture<>();
+    handOver(
+        0,
+        0,
         () -> {
-          takeWaiting();
           writer.writeOf(request.getDatabase());
-          written.complete(null);
-        },
-        0);
-    return written
-        .completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS)
-        .thenCompose(ready -> reader.list(request));
+          fromFile.complete(
+              request.getOnlyPinned() && request.getFromFile() == 0
+                  ? writer.firstPinnedFileOf(request.getDatabase())
+                  : Optional.of(request.getFromFile()));
+        });
+    return fromFile.thenCompose(
+        from ->
+            from.map(file -> reader.list(request.toBuilder().setFromFile(file).build()))
+                .orElse(CompletableFuture.completedFuture(BlockPage.getDefaultInstance())));
   }
 
   public CompletableFuture<BlockContents> read(ReadBlocksRequest request) {
@@ -152,41 +198,48 @@ public final class KeptFiles implements AutoCloseable {
     return sources.copy();
   }
 
-  /** That database may have to be rewound, so its updates do not age for the next seconds. */
-  public void hold(int database) {
-    heldUntilMillis.put(database, now() + HOLD_MILLIS);
+  /** For a peer. */
+  public StandingsReport standings() {
+    return now() - toldMillis < TOLD_MILLIS ? told : StandingsReport.getDefaultInstance();
   }
 
-  /** These get a report even while nothing of theirs is kept. */
+  /** These get a report even while nothing of theirs is kept. All others have been removed. */
   public void expect(List<Database> databases) {
-    listed = databases.stream().map(Database::getId).toList();
+    listed = Optional.of(databases.stream().map(Database::getId).toList());
   }
 
   public List<KeptReport> report() {
     return reports;
   }
 
-  public long bytes() {
-    return reports.stream().mapToLong(KeptReport::getBytes).sum();
+  /** What gives way to anything else that needs the disk. */
+  public long yieldingBytes() {
+    return yieldingBytes;
   }
 
   /** Call it before the stores close, since it may still have to read their backlogs. */
   @Override
   public void close() {
-    CompletableFuture<Void> closed = new CompletableFuture<>();
-    run(
+    carrier.close();
+    handOver(
+        0,
+        0,
         () -> {
-          takeWaiting();
           writer.close();
-          thread.shutdownNow();
           closed.complete(null);
-        },
-        0);
+        });
     closed.completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS).join();
+    inflow.close();
     reader.close();
   }
 
-  private void wake() {
+  private void handOver(long bytes, long heapBytes, Runnable work) {
+    inflow.add(bytes, heapBytes);
+    waiting.add(new Waiting(bytes, heapBytes, work));
+    wake(GATHER_MILLIS);
+  }
+
+  private void wake(long delayMillis) {
     if (!isWoken.get() && isWoken.compareAndSet(false, true)) {
       run(
           () -> {
@@ -194,17 +247,22 @@ public final class KeptFiles implements AutoCloseable {
             takeWaiting();
             write();
           },
-          GATHER_MILLIS);
+          delayMillis);
     }
   }
 
-  /** Only what is there now, or a flood would never let it get to writing. */
   private void takeWaiting() {
-    Waiting next;
-    for (long left = waitingBytes.get(); left > 0 && (next = waiting.poll()) != null; ) {
-      writer.add(next.block(), next.trimmed(), next.log().apply(next.trimmed().logIndexes()));
-      waitingBytes.addAndGet(-next.block().getBytes());
-      left -= next.block().getBytes();
+    long untilMillis = now() + LONGEST_TAKING_MILLIS;
+    for (Waiting next; !closed.isDone() && (next = waiting.poll()) != null; ) {
+      next.work().run();
+      inflow.add(-next.bytes(), -next.heapBytes());
+      if (now() >= untilMillis) {
+        wake(0);
+        break;
+      }
+    }
+    if (closed.isDone()) {
+      thread.shutdownNow();
     }
   }
 
@@ -215,17 +273,48 @@ public final class KeptFiles implements AutoCloseable {
       awaited.removeFirst().written().complete(null);
     }
     if (!awaited.isEmpty()) {
-      wake();
+      wake(GATHER_MILLIS);
     }
   }
 
   private void review() {
     write();
     reader.forgetOldListings();
-    writer.review(
-        database -> heldUntilMillis.getOrDefault(database, now()) <= now(),
-        budget.review(room.get(), writer.bytesOnDisk()));
-    reports = settings.retainMillis() > 0 ? writer.report(listed) : List.of();
+    standings.forgetOld();
+    writer.review(this::standingOf, budget.review(room.get(), writer.bytesOnDisk()));
+    yieldingBytes = writer.yieldingBytes();
+    reports = keepsAny() ? writer.report(listed.orElse(List.of())) : List.of();
+    told =
+        StandingsReport.newBuilder()
+            .addAllShards(standings.firstHand())
+            .putAllLastMinuteMs(writer.lastMinutesMillis())
+            .build();
+    toldMillis = now();
+  }
+
+  /** Nothing can be rewound that has been removed, so its time runs out. */
+  private Standing standingOf(int database) {
+    Standing shown = standings.of(database);
+    boolean isRemoved =
+        shown == Standing.STANDING_UNSPECIFIED
+            && listed.stream().anyMatch(ids -> !ids.contains(database));
+    return isRemoved || !keepsAny() ? Standing.STANDING_TAKES_WRITES : shown;
+  }
+
+  private void askPeers() {
+    if (sources.isDone() && standings.needsPeers() && writer.bytes() > 0) {
+      KeptSources.Nodes nodes = sources.join().nodes();
+      long askedMillis = now();
+      for (String peer : Iterables.skip(nodes.names(), 1)) {
+        var unused =
+            nodes.standings(peer).thenAccept(report -> run(() -> hear(report, askedMillis), 0));
+      }
+    }
+  }
+
+  private void hear(StandingsReport report, long askedMillis) {
+    report.getShardsList().forEach(shard -> standings.hear(shard, askedMillis));
+    writer.hearOfLastMinutes(report.getLastMinuteMsMap(), askedMillis - TOLD_MILLIS);
   }
 
   private void run(Runnable task, long delayMillis) {

@@ -26,7 +26,12 @@ public record KeptPort(
 
   @Override
   public boolean hasRoom() {
-    return files.hasRoom();
+    return files.keepsAny();
+  }
+
+  @Override
+  public boolean isBehind() {
+    return files.isBehind();
   }
 
   @Override

@@ -33,7 +33,10 @@ final class KeptReader {
   private static final int THREADS = 2;
   private static final int FILES_IN_PAGE = 8;
   private static final int BLOCKS_IN_PAGE = 2_000;
-  private static final int REMEMBERED_BLOCKS = 300_000;
+
+  /** A sixty-fourth of the heap at most, at about 256 bytes each. */
+  private static final long REMEMBERED_BLOCKS =
+      Math.min(300_000, Runtime.getRuntime().maxMemory() / 64 / 256);
 
   private final Path root;
   private final ExecutorService threads =

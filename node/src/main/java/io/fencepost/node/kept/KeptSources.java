@@ -15,6 +15,7 @@ import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptEntries;
 import io.fencepost.protocol.ListBlocksRequest;
 import io.fencepost.protocol.ReadBlocksRequest;
+import io.fencepost.protocol.StandingsReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -35,6 +36,11 @@ public record KeptSources(Nodes nodes) {
     CompletableFuture<BlockPage> list(String node, ListBlocksRequest request);
 
     CompletableFuture<BlockContents> read(String node, ReadBlocksRequest request);
+
+    /** Of another node. */
+    default CompletableFuture<StandingsReport> standings(String node) {
+      return completedFuture(StandingsReport.getDefaultInstance());
+    }
   }
 
   /** Nodes' wall clocks may differ by this much without any block being passed over. */
@@ -42,19 +48,25 @@ public record KeptSources(Nodes nodes) {
 
   /** As in {@link io.fencepost.core.port.KeptUpdates}. */
   public CompletableFuture<Listing> list(int database, HashRange range, long sinceMillis) {
-    ListBlocksRequest request =
+    return list(
         ListBlocksRequest.newBuilder()
             .setDatabase(database)
             .setRange(range)
             .setFromFile(Math.max(0, sinceMillis - SKEW_MILLIS))
-            .build();
+            .build());
+  }
+
+  CompletableFuture<Listing> list(ListBlocksRequest request) {
     Map<String, CompletableFuture<List<BlockCopy>>> answers = new LinkedHashMap<>();
     nodes.names().forEach(node -> answers.put(node, listAll(node, request, new ArrayList<>())));
     return CompletableFuture.allOf(answers.values().toArray(CompletableFuture[]::new))
         .handle((all, someFailure) -> merged(answers));
   }
 
-  /** Likewise. Where one copy cannot be had, it tries the next. */
+  /**
+   * As in {@link io.fencepost.core.port.KeptUpdates}. Where one copy cannot be had, it tries the
+   * next.
+   */
   public CompletableFuture<List<KeptEntries>> read(List<Listed> blocks) {
     List<KeptEntries> found =
         new ArrayList<>(Collections.nCopies(blocks.size(), KeptEntries.getDefaultInstance()));

@@ -1,13 +1,18 @@
 package io.fencepost.node.kept;
 
+import static io.fencepost.protocol.Standing.STANDING_REWINDING;
+import static io.fencepost.protocol.Standing.STANDING_TAKES_WRITES;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import io.fencepost.core.port.KeptUpdates.Trimmed;
+import io.fencepost.core.state.ReplicaView;
 import io.fencepost.protocol.KeptBlock;
+import io.fencepost.protocol.KeptEntries;
 import io.fencepost.protocol.KeptReport;
 import io.fencepost.protocol.LogPlaces;
+import io.fencepost.protocol.Standing;
 import io.fencepost.protocol.StoredBlock;
 import io.fencepost.raft.log.EntryPlace;
 import java.io.IOException;
@@ -19,10 +24,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,8 +46,10 @@ final class KeptWriter {
   /** A file spans at most this share of the time for which it is kept. */
   private static final int FILES_IN_WINDOW = 10;
 
-  /** To stay within the budget, files of this age go first, and then the largest database's. */
-  private static final long SPARABLE_AGE_MILLIS = 60_000;
+  /** Of all databases together. */
+  private static final int MOST_UNWRITTEN_BYTES = 4 << 20;
+
+  private static final long LONGEST_STEP_MILLIS = 3_000;
 
   private interface DiskWork {
     void run() throws IOException;
@@ -53,7 +62,6 @@ final class KeptWriter {
   private final LongSupplier wallClock;
   private final Spares spares = new Spares();
   private final Map<Integer, DatabaseFiles> databases = new TreeMap<>();
-  private final long startMillis;
   private long agedToMillis;
   private boolean hasWarned;
 
@@ -68,7 +76,6 @@ final class KeptWriter {
     this.retainMillis = retainMillis;
     this.clockMillis = clockMillis;
     this.wallClock = wallClock;
-    startMillis = wallClock.getAsLong();
     agedToMillis = clockMillis.getAsLong();
   }
 
@@ -106,24 +113,49 @@ final class KeptWriter {
               != block.getCount()) {
             return;
           }
-          files.add(block, content.build(), clockMillis.getAsLong(), wallClock.getAsLong());
+          files.add(block, content.build());
+          files.runs().add(block, clockMillis.getAsLong());
         });
+    writeWhatIsFull(files);
+  }
+
+  /** One that another node or a backup has kept, from before this node had its shard. */
+  void addCarried(KeptBlock block, KeptEntries entries) {
+    DatabaseFiles files = of(block.getDatabase());
+    orLeaveGap(files, () -> files.add(block, StoredBlock.newBuilder().setEntries(entries).build()));
+    writeWhatIsFull(files);
+  }
+
+  /** All blocks that the replica has handed over until then must have been added. */
+  void note(ReplicaView view) {
+    long nowMillis = clockMillis.getAsLong();
+    view.trimmed().forEach((id, count) -> of(id).runs().note(view.range(), count, nowMillis));
+  }
+
+  private void writeWhatIsFull(DatabaseFiles grown) {
+    if (grown.unwrittenBytes() >= STEP_BYTES) {
+      orLeaveGap(grown, grown::write);
+    } else if (unwrittenBytes() >= MOST_UNWRITTEN_BYTES) {
+      DatabaseFiles fullest =
+          Collections.max(databases.values(), comparingLong(DatabaseFiles::unwrittenBytes));
+      orLeaveGap(fullest, fullest::write);
+    }
   }
 
   private boolean mayPointInto(List<String> names, DatabaseFiles files) throws IOException {
     LongSummaryStatistics segments =
         names.stream().mapToLong(EntryPlace::sequenceOf).summaryStatistics();
     return !names.isEmpty()
-        && files.allows(segments.getMin(), segments.getMax(), wallClock.getAsLong())
+        && files.allows(segments.getMin(), segments.getMax())
         && names.stream().allMatch(logFiles::hold);
   }
 
-  /** Writes what fills a step, and what has waited that long. */
+  /** Writes what has waited that long. */
   void write(long waitedMillis) {
     long beforeMillis = clockMillis.getAsLong() - waitedMillis;
     for (DatabaseFiles files : databases.values()) {
-      if (files.unwrittenBytes() >= STEP_BYTES || files.unwrittenSinceMillis() <= beforeMillis) {
-        orLeaveGap(files, () -> files.write(wallClock.getAsLong()));
+      if (files.unwrittenSinceMillis() <= beforeMillis) {
+        orLeaveGap(files, files::write);
       }
     }
   }
@@ -131,7 +163,7 @@ final class KeptWriter {
   void writeOf(int database) {
     DatabaseFiles files = databases.get(database);
     if (files != null) {
-      orLeaveGap(files, () -> files.write(wallClock.getAsLong()));
+      orLeaveGap(files, files::write);
     }
   }
 
@@ -157,35 +189,59 @@ final class KeptWriter {
   }
 
   /**
-   * Lets the time since the last call count for the databases that are well, and drops what has
+   * Lets the time since the last call count for the databases that take writes, and drops what has
    * expired or does not fit.
    */
-  void review(IntPredicate isWell, long budgetBytes) {
+  void review(IntFunction<Standing> standings, KeptBudget.Bounds bounds) {
     long nowMillis = clockMillis.getAsLong();
-    long passedMillis = nowMillis - agedToMillis;
+    // Nothing is known of a time in which this thread stood still.
+    long passedMillis = Math.min(nowMillis - agedToMillis, LONGEST_STEP_MILLIS);
     agedToMillis = nowMillis;
     orWarn(() -> spares.trim(nowMillis));
+    long mostOpenMillis = Math.min(retainMillis / FILES_IN_WINDOW, WriteClock.LAST_MINUTE_MILLIS);
     databases.forEach(
         (database, files) -> {
-          long millis = isWell.test(database) ? passedMillis : 0;
-          orLeaveGap(
-              files,
-              () -> files.age(millis, retainMillis / FILES_IN_WINDOW, wallClock.getAsLong()));
-          while (files.oldestAgeMillis() >= retainMillis) {
-            orWarn(() -> files.dropOldest(nowMillis, /* lacksRoom= */ false));
+          Standing standing = standings.apply(database);
+          orLeaveGap(files, () -> files.pass(passedMillis, standing, mostOpenMillis));
+          while (standing == STANDING_TAKES_WRITES && files.oldestAgeMillis() >= retainMillis) {
+            orWarn(() -> files.dropOldest(/* lacksRoom= */ false));
           }
         });
     releaseLogFiles();
     orWarn(logFiles::measure);
-    while (bytes() > budgetBytes && ownBytes() > 0) {
-      DatabaseFiles files = mostSparable();
-      if (files.oldestAgeMillis() < 0) {
-        orLeaveGap(files, () -> files.end(wallClock.getAsLong()));
-      } else {
-        orWarn(() -> files.dropOldest(nowMillis, /* lacksRoom= */ true));
-      }
-      releaseLogFiles();
-    }
+    shrinkTo(bounds.usualBytes(), it -> it.yields() && it.standing() == STANDING_TAKES_WRITES);
+    shrinkTo(bounds.usualBytes(), DatabaseFiles::yields);
+    shrinkTo(bounds.pinnedBytes(), it -> it.standing() != STANDING_REWINDING);
+    shrinkTo(bounds.rewindBytes(), any -> true);
+  }
+
+  /** What it would give up for anything else that needs the disk. */
+  long yieldingBytes() {
+    Set<Long> pinned = neededSegments(/* onlyPinned= */ true);
+    return spares.bytes()
+        + databases.values().stream().mapToLong(DatabaseFiles::yieldingBytes).sum()
+        + logFiles.bytesOf(segment -> !pinned.contains(segment));
+  }
+
+  Optional<Long> firstPinnedFileOf(int database) {
+    return Optional.ofNullable(databases.get(database)).flatMap(DatabaseFiles::firstPinned);
+  }
+
+  /** As in {@link io.fencepost.protocol.StandingsReport}. */
+  Map<Integer, Long> lastMinutesMillis() {
+    Map<Integer, Long> minutes = new TreeMap<>();
+    databases.forEach(
+        (id, files) ->
+            files
+                .age()
+                .lastMinuteBeganMillis()
+                .ifPresent(began -> minutes.put(id, clockMillis.getAsLong() - began)));
+    return minutes;
+  }
+
+  /** Those of another node, which it had at that time or later. */
+  void hearOfLastMinutes(Map<Integer, Long> minutesMillis, long askedMillis) {
+    minutesMillis.forEach((id, millis) -> of(id).lastMinuteBegan(askedMillis - millis));
   }
 
   List<KeptReport> report(List<Integer> listed) {
@@ -193,41 +249,59 @@ final class KeptWriter {
     List<KeptReport> reports = new ArrayList<>();
     double logShare = (double) logFiles.bytes() / Math.max(1, ownBytes());
     for (DatabaseFiles files : databases.values()) {
-      reports.add(files.report((long) (files.bytes() * logShare), wallClock.getAsLong()));
+      reports.add(files.report((long) (files.bytes() * logShare)));
     }
     return reports;
   }
 
   void close() {
-    databases.values().forEach(files -> orLeaveGap(files, () -> files.end(wallClock.getAsLong())));
+    databases.values().forEach(files -> orLeaveGap(files, files::end));
     orWarn(spares::deleteAll);
   }
 
   private void releaseLogFiles() {
+    orWarn(() -> logFiles.releaseAllBut(neededSegments(/* onlyPinned= */ false)::contains));
+  }
+
+  private Set<Long> neededSegments(boolean onlyPinned) {
     Set<Long> needed = new HashSet<>();
-    databases.values().forEach(files -> files.addNeeded(needed));
-    orWarn(() -> logFiles.releaseAllBut(needed::contains));
+    databases.values().forEach(files -> files.addNeeded(needed, onlyPinned));
+    return needed;
+  }
+
+  private void shrinkTo(long mostBytes, Predicate<DatabaseFiles> mayLose) {
+    while (bytes() > mostBytes) {
+      List<DatabaseFiles> losers =
+          databases.values().stream().filter(it -> it.bytes() > 0).filter(mayLose).toList();
+      if (losers.isEmpty()) {
+        return;
+      }
+      DatabaseFiles files = mostSparableOf(losers);
+      if (files.oldestAgeMillis() < 0) {
+        orLeaveGap(files, files::end);
+      } else {
+        orWarn(() -> files.dropOldest(/* lacksRoom= */ !files.yields()));
+      }
+      releaseLogFiles();
+    }
   }
 
   /** A file of the log holds all databases' updates, so for its sake even a small one gives way. */
-  private DatabaseFiles mostSparable() {
-    return databases.values().stream()
-        .filter(
-            it ->
-                it.oldestAgeMillis() >= SPARABLE_AGE_MILLIS
-                    || logFiles.bytesOf(it::oldestNeeds) > 0)
+  private DatabaseFiles mostSparableOf(List<DatabaseFiles> losers) {
+    return losers.stream()
+        .filter(it -> it.yields() || logFiles.bytesOf(it::oldestNeeds) > 0)
         .max(comparingLong(DatabaseFiles::oldestAgeMillis))
-        .orElseGet(() -> Collections.max(databases.values(), comparingLong(DatabaseFiles::bytes)));
+        .orElseGet(() -> Collections.max(losers, comparingLong(DatabaseFiles::bytes)));
   }
 
   private DatabaseFiles of(int database) {
     return databases.computeIfAbsent(
-        database, id -> new DatabaseFiles(id, folderOf(root, id), spares, startMillis));
+        database, id -> new DatabaseFiles(id, folderOf(root, id), spares, clockMillis, wallClock));
   }
 
   private void orLeaveGap(DatabaseFiles files, DiskWork work) {
     if (!orWarn(work)) {
-      files.abandonOpenFile(wallClock.getAsLong());
+      files.abandonOpenFile();
     }
   }
 

@@ -7,6 +7,8 @@ import io.fencepost.protocol.KeptGrpc;
 import io.fencepost.protocol.ListBlocksRequest;
 import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReadBlocksRequest;
+import io.fencepost.protocol.StandingsReport;
+import io.fencepost.protocol.StandingsRequest;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +39,11 @@ public record KeptNodes(Router router, String self) implements KeptSources.Nodes
     return node.equals(self)
         ? bounded(router.shards().keptFiles().read(request))
         : call(node, KeptGrpc.getReadBlocksMethod(), request);
+  }
+
+  @Override
+  public CompletableFuture<StandingsReport> standings(String node) {
+    return call(node, KeptGrpc.getTellStandingsMethod(), StandingsRequest.getDefaultInstance());
   }
 
   private <Q, A> CompletableFuture<A> call(String node, MethodDescriptor<Q, A> method, Q request) {

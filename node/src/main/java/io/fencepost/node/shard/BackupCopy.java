@@ -1,12 +1,15 @@
 package io.fencepost.node.shard;
 
+import com.google.common.base.Stopwatch;
 import io.fencepost.core.Shard;
 import io.fencepost.core.base.Failures;
+import io.fencepost.node.kept.Carrier;
 import io.fencepost.node.loop.Lane;
 import io.fencepost.node.loop.Loop;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.Failure;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +18,9 @@ import java.util.concurrent.TimeUnit;
 final class BackupCopy {
   /** A reign that ends never answers. */
   private static final long PATIENCE_SECONDS = 3;
+
+  /** Its caller waits for 15 s, and a backup with less than the last minute is better than none. */
+  private static final Duration MOST_TIME = Duration.ofSeconds(10);
 
   private final Shard shard;
   private final StateStore store;
@@ -33,8 +39,9 @@ final class BackupCopy {
    *
    * @throws IllegalStateException if a later try, or another node, may do better
    */
-  void make(Lane lane) {
+  void make(Lane lane, Carrier kept) {
     Loop.checkMayBlock();
+    Stopwatch age = Stopwatch.createStarted();
     lane.execute(
         () -> shard.confirm(this::begin).ifPresent(why -> refusal.complete(Optional.of(why))));
     Optional<Failure> refused =
@@ -45,6 +52,7 @@ final class BackupCopy {
       throw new IllegalStateException(refused.get().getDetail());
     }
     rest.join().run();
+    kept.saveInto(folder, MOST_TIME.minus(age.elapsed()));
   }
 
   private void begin() {

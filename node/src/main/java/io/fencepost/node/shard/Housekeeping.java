@@ -101,7 +101,6 @@ final class Housekeeping {
    * snapshot that was refused or overtaken is asked for again.
    */
   void reviewRoom(Lane lane, Shard shard) {
-    lane.executeSoon(() -> shard.databasesInDoubt().forEach(node.kept::hold));
     if (isReclaiming.compareAndSet(false, true)) {
       lane.execute(
           () -> {

@@ -136,6 +136,7 @@ final class Surroundings implements AutoCloseable {
     borders = new Borders(data);
     stores = new Stores(settings.storeMemoryBytes());
     kept = new KeptFiles(data.resolve("kept"), NodeDisk.logIn(data), settings, health::room);
+    health.countAsYielding(kept::yieldingBytes);
     fetchers =
         new ThreadPoolExecutor(
             1, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("fetcher"));
@@ -160,7 +161,7 @@ final class Surroundings implements AutoCloseable {
   void reviewHealth() {
     holdings.all().forEach(Replica::reviewRoom);
     long heldBytes = holdings.all().stream().mapToLong(Replica::backlogBytes).sum();
-    bytesForBacklogs = DiskRoom.bytesForBacklogs(health.room(), heldBytes + kept.bytes());
+    bytesForBacklogs = DiskRoom.bytesForBacklogs(health.room(), heldBytes);
     health.offerForBacklogs(diskBudgetBytes());
   }
 
@@ -221,7 +222,6 @@ final class Surroundings implements AutoCloseable {
   void probeQuietDatabases(List<Database> listed) {
     List<Database> missed =
         listed.stream().filter(it -> probes.misses(it) || isMissedByAPeer(it)).toList();
-    missed.forEach(it -> kept.hold(it.getId()));
     probes.probeQuiet(Stream.concat(databasesOfLeaders(), missed.stream()).toList(), this::probe);
     shareRefusals(listed.stream().filter(connections::has).toList());
     databasesOfLeaders()

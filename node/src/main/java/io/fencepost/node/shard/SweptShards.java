@@ -23,7 +23,7 @@ record SweptShards(Surroundings node, Logs logs, Path data) implements SweptNode
 
   @Override
   public CompletableFuture<Void> writeKeptUpdates() {
-    return node.kept.whenSurelyWritten();
+    return node.kept.whenAtRest();
   }
 
   @Override

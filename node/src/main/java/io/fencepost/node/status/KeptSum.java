@@ -4,6 +4,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.KeptReport;
 import io.fencepost.protocol.NodeReport;
 import io.fencepost.protocol.ReplicaReport;
+import io.fencepost.protocol.ReplicaReport.Role;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,12 +34,11 @@ record KeptSum(long windowMillis, long bytes) {
   }
 
   private static boolean lacksRoom(int database, List<NodeReport> nodes) {
-    return !nodes.isEmpty()
-        && nodes.stream()
-            .allMatch(
-                node ->
-                    node.getKeptList().stream()
-                        .anyMatch(it -> it.getDatabase() == database && it.getLacksRoom()));
+    return nodes.stream()
+        .anyMatch(
+            node ->
+                node.getKeptList().stream()
+                    .anyMatch(it -> it.getDatabase() == database && it.getLacksRoom()));
   }
 
   static KeptSum of(int database, List<NodeReport> nodes) {
@@ -52,8 +52,10 @@ record KeptSum(long windowMillis, long bytes) {
               .orElse(KeptReport.getDefaultInstance());
       bytes = Math.max(bytes, kept.getBytes());
       for (ReplicaReport replica : node.getReplicasList()) {
-        long millis = kept.getShorterMsOrDefault(replica.getRange().getFrom(), Long.MAX_VALUE);
-        bestByShard.merge(replica.getShard(), Math.min(millis, kept.getWindowMs()), Math::max);
+        // One that is behind has none of the latest.
+        boolean keepsUp = replica.getRole() == Role.LEADER || replica.getRole() == Role.FOLLOWER;
+        long millis = keepsUp ? kept.getWindowsMsOrDefault(replica.getRange().getFrom(), 0) : 0;
+        bestByShard.merge(replica.getShard(), millis, Math::max);
       }
     }
     return new KeptSum(bestByShard.values().stream().min(Long::compare).orElse(0L), bytes);

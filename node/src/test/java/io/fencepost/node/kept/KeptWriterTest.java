@@ -16,11 +16,14 @@ import io.fencepost.protocol.KeptOutline;
 import io.fencepost.protocol.KeptReport;
 import io.fencepost.protocol.ListBlocksRequest;
 import io.fencepost.protocol.ReadBlocksRequest;
+import io.fencepost.protocol.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
@@ -55,7 +58,7 @@ class KeptWriterTest {
     }
 
     assertThat(tokensOf(LAB, "own")).isEqualTo(LongStream.range(5, 15).boxed().toList());
-    assertThat(reportOf(LAB).getWindowMs()).isEqualTo(RETAIN_MILLIS);
+    assertThat(windowOf(LAB)).isEqualTo(RETAIN_MILLIS);
   }
 
   @Test
@@ -102,11 +105,38 @@ class KeptWriterTest {
         for (Path file : MoreFiles.listFiles(folder.resolve("own/1"))) {
           usedBytes += Files.size(file);
         }
-        Room room = new Room(4 * reserveBytes + 30 * MEBIBYTE - usedBytes, reserveBytes, false);
-        writer.review(any -> true, budget.review(room, writer.bytesOnDisk()));
+        Room room = new Room(reserveBytes + 60 * MEBIBYTE - usedBytes, reserveBytes, false);
+        writer.review(
+            any -> Standing.STANDING_TAKES_WRITES, budget.review(room, writer.bytesOnDisk()));
       }
       assertThat(writer.bytes() / MEBIBYTE).isBetween(Math.min(block, 16L), 38L);
     }
+  }
+
+  @Test
+  void whatIsUnwrittenIsBoundedHoweverManyDatabasesThereAre() {
+    KeptEntries.Builder entries = KeptEntries.newBuilder();
+    entries.addEntriesBuilder().setValue(ByteString.copyFrom(new byte[200_000]));
+    for (int database = 1; database <= 40; database++) {
+      KeptBlock block = KeptBlock.newBuilder().setDatabase(database).setCount(1).build();
+      writer.add(block, new Whole(entries.build()), List.of());
+      assertThat(writer.unwrittenBytes()).isLessThan(4 * MEBIBYTE);
+    }
+  }
+
+  @Test
+  void afterARestartAPeersWordLetsTheFilesYieldThatAreOlderThanItsLastMinute() throws IOException {
+    keep(LAB, 0, MEBIBYTE);
+    writer.close();
+    Files.setLastModifiedTime(onlyFileOf("own"), FileTime.fromMillis(nowMillis));
+    nowMillis += 100_000;
+    writer = writerOf("own");
+
+    writer.hearOfLastMinutes(Map.of(LAB, 101_000L), nowMillis);
+    assertThat(writer.yieldingBytes()).isZero();
+
+    writer.hearOfLastMinutes(Map.of(LAB, 60_000L), nowMillis);
+    assertThat(writer.yieldingBytes()).isGreaterThan(MEBIBYTE);
   }
 
   @Test
@@ -162,9 +192,8 @@ class KeptWriterTest {
     keep(WARD, 0, 10);
     pass(2_000, any -> true);
 
-    assertThat(reportOf(LAB).getWindowMs()).isEqualTo(7_000);
-    assertThat(reportOf(LAB).getShorterMsMap()).containsEntry(KEYS.getFrom(), 2_000L);
-    assertThat(reportOf(WARD).getWindowMs()).isEqualTo(2_000);
+    assertThat(windowOf(LAB)).isEqualTo(2_000);
+    assertThat(windowOf(WARD)).isEqualTo(2_000);
 
     Files.delete(folder.resolve("own/2"));
     keep(WARD, 1, 10);
@@ -194,12 +223,19 @@ class KeptWriterTest {
   private void pass(long millis, IntPredicate isWell) {
     for (long passed = 0; passed < millis; passed += 1_000) {
       nowMillis += 1_000;
-      writer.review(isWell, budgetBytes);
+      writer.review(
+          database ->
+              isWell.test(database) ? Standing.STANDING_TAKES_WRITES : Standing.STANDING_AWAY,
+          new KeptBudget.Bounds(budgetBytes, budgetBytes, budgetBytes));
     }
   }
 
   private KeptReport reportOf(int database) {
     return writer.report(List.of(LAB, WARD)).get(database - 1);
+  }
+
+  private long windowOf(int database) {
+    return reportOf(database).getWindowsMsOrThrow(KEYS.getFrom());
   }
 
   private Path onlyFileOf(String node) throws IOException {
@@ -217,7 +253,12 @@ class KeptWriterTest {
         .toList();
   }
 
-  private record Whole(KeptEntries entries) implements Trimmed {
+  record Whole(KeptEntries entries) implements Trimmed {
+    @Override
+    public long heapBytes() {
+      return entries.getSerializedSize();
+    }
+
     @Override
     public long[] logIndexes() {
       return new long[0];

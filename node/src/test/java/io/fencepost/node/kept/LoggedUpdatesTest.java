@@ -15,6 +15,7 @@ import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptEntries;
 import io.fencepost.protocol.LogEntry;
 import io.fencepost.protocol.ShardImage;
+import io.fencepost.protocol.Standing;
 import io.fencepost.protocol.Step;
 import io.fencepost.protocol.StepPart;
 import io.fencepost.raft.Entry;
@@ -238,7 +239,10 @@ class LoggedUpdatesTest {
   private void pass(long millis, IntPredicate isWell) {
     for (long passed = 0; passed < millis; passed += 1_000) {
       nowMillis += 1_000;
-      writer.review(isWell, budgetBytes);
+      writer.review(
+          database ->
+              isWell.test(database) ? Standing.STANDING_TAKES_WRITES : Standing.STANDING_AWAY,
+          new KeptBudget.Bounds(budgetBytes, budgetBytes, budgetBytes));
     }
   }
 
