@@ -58,7 +58,7 @@ final class Blocks {
 
   /** A quiet database's buffer takes no memory. */
   void clear() {
-    bytes = length < bytes.length / 4 ? new byte[0] : bytes;
+    bytes = new byte[0];
     length = 0;
   }
 

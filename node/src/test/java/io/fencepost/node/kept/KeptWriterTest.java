@@ -17,6 +17,7 @@ import io.fencepost.protocol.KeptReport;
 import io.fencepost.protocol.ListBlocksRequest;
 import io.fencepost.protocol.ReadBlocksRequest;
 import io.fencepost.protocol.Standing;
+import io.fencepost.protocol.StoredBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +123,22 @@ class KeptWriterTest {
       writer.add(block, new Whole(entries.build()), List.of());
       assertThat(writer.unwrittenBytes()).isLessThan(4 * MEBIBYTE);
     }
+  }
+
+  @Test
+  void aBufferThatHasBeenWrittenTakesNoMemory() throws IOException {
+    KeptEntries.Builder entries = KeptEntries.newBuilder();
+    entries.addEntriesBuilder().setValue(ByteString.copyFrom(new byte[MEBIBYTE]));
+    Blocks buffer = new Blocks();
+    buffer.add(
+        KeptBlock.newBuilder().setCount(1).build(),
+        StoredBlock.newBuilder().setEntries(entries).build(),
+        /* file= */ 1,
+        /* firstSegment= */ 0);
+
+    buffer.clear();
+
+    assertThat(buffer.content().capacity()).isZero();
   }
 
   @Test
