@@ -8,6 +8,7 @@ import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.KeptUpdates.Trimmed;
 import io.fencepost.core.state.ReplicaView;
 import io.fencepost.node.base.Fatal;
+import io.fencepost.node.base.HeapShare;
 import io.fencepost.node.health.Room;
 import io.fencepost.protocol.BlockContents;
 import io.fencepost.protocol.BlockPage;
@@ -54,8 +55,9 @@ public final class KeptFiles implements AutoCloseable {
   /** Peers hear of no review that is older. */
   private static final long TOLD_MILLIS = 2_000;
 
+  /** The writer's buffers and the reader's listings have a quarter of that share each. */
   private static final long MOST_WAITING_BYTES =
-      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
+      Math.min(128 << 20, HeapShare.KEPT_UPDATES.bytes() / 2);
 
   /** So that a flood still lets it expire files, and answer. */
   private static final long LONGEST_TAKING_MILLIS = 100;

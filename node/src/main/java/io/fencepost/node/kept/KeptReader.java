@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
+import io.fencepost.node.base.HeapShare;
 import io.fencepost.protocol.BlockContents;
 import io.fencepost.protocol.BlockCopy;
 import io.fencepost.protocol.BlockPage;
@@ -34,9 +35,9 @@ final class KeptReader {
   private static final int FILES_IN_PAGE = 8;
   private static final int BLOCKS_IN_PAGE = 2_000;
 
-  /** A sixty-fourth of the heap at most, at about 256 bytes each. */
+  /** Each takes about 256 bytes. */
   private static final long REMEMBERED_BLOCKS =
-      Math.min(300_000, Runtime.getRuntime().maxMemory() / 64 / 256);
+      Math.min(300_000, HeapShare.KEPT_UPDATES.bytes() / 4 / 256);
 
   private final Path root;
   private final ExecutorService threads =

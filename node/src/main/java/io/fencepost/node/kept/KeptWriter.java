@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import io.fencepost.core.port.KeptUpdates.Trimmed;
 import io.fencepost.core.state.ReplicaView;
+import io.fencepost.node.base.HeapShare;
 import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptEntries;
 import io.fencepost.protocol.KeptReport;
@@ -47,7 +48,8 @@ final class KeptWriter {
   private static final int FILES_IN_WINDOW = 10;
 
   /** Of all databases together. */
-  private static final int MOST_UNWRITTEN_BYTES = 4 << 20;
+  private static final long MOST_UNWRITTEN_BYTES =
+      Math.min(4 << 20, HeapShare.KEPT_UPDATES.bytes() / 8);
 
   private static final long LONGEST_STEP_MILLIS = 3_000;
 
