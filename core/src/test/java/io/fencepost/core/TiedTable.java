@@ -35,6 +35,9 @@ final class TiedTable implements Databases {
   /** Where each patient has been, in the order applied. */
   final Map<String, List<String>> places = new HashMap<>();
 
+  /** The patients of the updates that changed a place, in the order applied. */
+  final List<String> moves = new ArrayList<>();
+
   final Set<String> locked = new HashSet<>();
 
   /** Their updates always fail, which is believed only beside another patient's. */
@@ -91,10 +94,13 @@ final class TiedTable implements Databases {
   Runnable copy() {
     Runnable fence = copyOfFence();
     Map<String, Integer> countsNow = Map.copyOf(counts);
+    List<String> movesNow = List.copyOf(moves);
     Map<String, List<String>> placesNow = new HashMap<>();
     places.forEach((patient, all) -> placesNow.put(patient, new ArrayList<>(all)));
     return () -> {
       fence.run();
+      moves.clear();
+      moves.addAll(movesNow);
       counts.clear();
       counts.putAll(countsNow);
       places.clear();
@@ -127,10 +133,9 @@ final class TiedTable implements Databases {
     }
   }
 
-  private boolean isForAnotherServer(Write write) {
-    return write.getCommittedUs() != 0
-        && write.hasEpoch()
-        && write.getEpoch().getTimeline() != timeline;
+  private boolean lacksWhatTheyFollow(List<Write> writes) {
+    return writes.get(0).getFollowsList().stream()
+        .anyMatch(it -> tokenOf(it.getEntity()) < it.getToken());
   }
 
   @Override
@@ -150,10 +155,10 @@ final class TiedTable implements Databases {
         leastMillis,
         world.random.nextInt(100) < slowPercent ? 3_000 : writes.size() > mostPerBatch ? 1_000 : 10,
         () -> {
-          if (losesAnswers) {
+          if (losesAnswers && !lacksWhatTheyFollow(writes)) {
             answers(writes.subList(0, 1 + world.random.nextInt(writes.size())));
           }
-          if (down || losesAnswers || writes.stream().anyMatch(this::isForAnotherServer)) {
+          if (down || losesAnswers || lacksWhatTheyFollow(writes)) {
             failed.accept("It is down");
           } else {
             List<Answer> answers = answers(writes);
@@ -245,6 +250,9 @@ final class TiedTable implements Databases {
       if (tied && !mayGo(patient, place)) {
         conflicts++;
         return Verdict.CONFLICT;
+      }
+      if (!place.equals(placeOf(patient))) {
+        moves.add(patient);
       }
       counts.computeIfPresent(placeOf(patient), (left, count) -> count == 1 ? null : count - 1);
       counts.merge(place, 1, Integer::sum);

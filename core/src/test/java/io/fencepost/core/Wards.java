@@ -27,6 +27,9 @@ final class Wards {
   /** Where each patient has been, in the order acknowledged. */
   final Map<String, List<String>> places = new HashMap<>();
 
+  /** The patients of the updates that changed a place, in the order acknowledged. */
+  final List<String> moves = new ArrayList<>();
+
   private int keys;
   private int open;
 
@@ -171,6 +174,9 @@ final class Wards {
             .setEntity(patient)
             .setActor(place),
         () -> {
+          if (!place.equals(placeOf(patient))) {
+            moves.add(patient);
+          }
           places.computeIfAbsent(patient, none -> new ArrayList<>()).add(place);
           then.run();
         });

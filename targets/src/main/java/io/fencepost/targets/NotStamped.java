@@ -8,7 +8,7 @@ import java.sql.SQLException;
 public final class NotStamped extends SQLException {
   private static final long serialVersionUID = 1;
 
-  /** The same goes for a server that is not the one which the writes were meant for. */
+  /** The same goes for a database that lacks what the writes must follow. */
   public NotStamped(String why) {
     super(why);
   }

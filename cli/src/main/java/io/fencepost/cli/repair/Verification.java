@@ -77,6 +77,7 @@ final class Verification {
       } else if (hasNoWord) {
         doubtRepeats(calls); // The sweep itself may have raised the alarm.
       }
+      calls.control(name, QueueControl.newBuilder().setResynced(true).build());
       retryParked(calls);
       awaitCouriers(calls, restoring);
       return verify(calls, sweep, restoring, withMessages);

@@ -51,6 +51,7 @@ final class Borrowing {
   boolean isAhead;
 
   private final Borrower borrower;
+  private final Barrier barrier;
   private final LongSupplier nanoClock;
   private final ArrayDeque<LoanOutcome> outcomes = new ArrayDeque<>();
   private @Nullable LoanId loan;
@@ -71,9 +72,10 @@ final class Borrowing {
   private int takenInLastRound;
   private boolean wasTakenFrom;
 
-  Borrowing(long from, Borrower borrower, LongSupplier nanoClock) {
+  Borrowing(long from, Borrower borrower, Barrier barrier, LongSupplier nanoClock) {
     this.from = from;
     this.borrower = borrower;
+    this.barrier = barrier;
     this.nanoClock = nanoClock;
   }
 
@@ -244,6 +246,7 @@ final class Borrowing {
   }
 
   private void add(MergeReply reply, long round, long horizonMicros) {
+    barrier.heard(reply);
     if (loan == null) {
       loan = reply.getLoan();
       lent = 0;

@@ -31,6 +31,7 @@ final class Borrowings implements Borrowing.Borrower {
   private final Lender own;
   private final ApplyQueue queue;
   private final Ports ports;
+  private final Barrier barrier;
   private final BiConsumer<Borrowing, MergeReply.State> listener;
   private final Map<Long, Borrowing> byShard = new TreeMap<>();
   private List<Borrowing> all = List.of();
@@ -43,11 +44,13 @@ final class Borrowings implements Borrowing.Borrower {
       Lender own,
       ApplyQueue queue,
       Ports ports,
+      Barrier barrier,
       BiConsumer<Borrowing, MergeReply.State> listener) {
     this.stream = stream;
     this.own = own;
     this.queue = queue;
     this.ports = ports;
+    this.barrier = barrier;
     this.listener = listener;
   }
 
@@ -165,7 +168,7 @@ final class Borrowings implements Borrowing.Borrower {
   private Borrowing of(long shard) {
     Borrowing known = byShard.get(shard);
     if (known == null) {
-      known = new Borrowing(shard, this, ports.nanoClock());
+      known = new Borrowing(shard, this, barrier, ports.nanoClock());
       byShard.put(shard, known);
       all = List.copyOf(byShard.values());
     }

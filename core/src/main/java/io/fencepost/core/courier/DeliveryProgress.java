@@ -215,10 +215,14 @@ final class DeliveryProgress {
     List<Chain> kept = named;
     long entries = draftEntries;
     long bytes = draftBytes;
+    int witnesses = draft.getWitnessesCount();
     afterReplays.add(new ArrayList<>());
     log.add(
         draft.setDatabase(queue.database().getId()).build(),
-        () -> replayed(kept, shelving, entries, bytes));
+        () -> {
+restoreDetector.replayed(witnesses);
+replayed(kept, shelving, entries, bytes);
+});
     draft = Progress.newBuilder();
     named = new ArrayList<>();
     positions.clear();

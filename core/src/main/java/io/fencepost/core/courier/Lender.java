@@ -54,6 +54,7 @@ final class Lender {
   private final ApplyQueue queue;
   private final Chains chains;
   private final CommitTimes times;
+  private final RestoreDetector restoreDetector;
   private final HashRange range;
   private final Ports ports;
 
@@ -73,6 +74,7 @@ final class Lender {
       ApplyQueue queue,
       Chains chains,
       CommitTimes times,
+      RestoreDetector restoreDetector,
       HashRange range,
       long firstTokenOfReign,
       Ports ports) {
@@ -80,6 +82,7 @@ final class Lender {
     this.queue = queue;
     this.chains = chains;
     this.times = times;
+    this.restoreDetector = restoreDetector;
     this.range = range;
     this.ports = ports;
     id =
@@ -181,6 +184,10 @@ final class Lender {
         answer.addFurther(queue.toWrite(entry).toBuilder().setOnlyRehearsed(true));
       }
     }
+    if (!call.hasContinues()) {
+      answer.addAllConfirmed(restoreDetector.confirmedWrites());
+    }
+    answer.setAwaitsRepair(restoreDetector.awaitsRepair());
     grown.moreFromMicros.ifPresent(answer::setMoreFromUs);
     MergeReply lent = answer.setCapped(grown.isCapped).build();
     while (!deferred.isEmpty() && !gathering) {

@@ -8,7 +8,6 @@ import io.fencepost.protocol.LoanOutcome;
 import io.fencepost.protocol.MergeCall;
 import io.fencepost.protocol.MergeReply;
 import io.fencepost.protocol.Write;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -41,6 +40,9 @@ final class Merger {
   private static final long MOMENT_NANOS = 10_000_000;
 
   private static final String HELD_UP = "All that may be tied to it waits for the update of ";
+
+  private static final String AWAITS_REPAIR =
+      "It has lost updates. All that may be tied to them waits for `database rewind` or `database resync`.";
 
   /** It takes the way of any write, but none that follows its own token can be applied. */
   private static final Write PROBE =
@@ -77,6 +79,7 @@ final class Merger {
   private final Ports ports;
   private final MergerPace pace;
   private final Borrowings loans;
+  private final Barrier barrier = new Barrier();
 
   private @Nullable Round round;
   private long rounds;
@@ -101,7 +104,7 @@ final class Merger {
     this.queue = queue;
     this.ports = ports;
     pace = new MergerPace(periodNanos);
-    loans = new Borrowings(stream, own, queue, ports, this::heard);
+    loans = new Borrowings(stream, own, queue, ports, barrier, this::heard);
   }
 
   static boolean hasVerdict(Answer answer) {
@@ -289,6 +292,17 @@ final class Merger {
         why -> loans.tellAll(makeWay().setFailure(why), lacking));
   }
 
+  /** The shards must learn that the database answers, or nothing could go out of turn. */
+  private void awaitRepair() {
+    write(
+        List.of(PROBE),
+        answers -> {
+          boolean untied = answers.get(0).getUntied();
+          loans.giveAllBack(makeWay().setUntied(untied).setHeldUpBy(untied ? "" : AWAITS_REPAIR));
+        },
+        why -> loans.giveAllBack(makeWay().setFailure(why)));
+  }
+
   private void offer(Round current, long nowNanos) {
     round = null;
     MergedBatch batch = current.batch;
@@ -302,14 +316,18 @@ final class Merger {
       }
       return;
     }
+    if (barrier.isClosed()) {
+      awaitRepair();
+      return;
+    }
     long nextNanos = current.isBehind ? nowNanos : dueNanos;
-    List<Write> writes = new ArrayList<>(batch.writes);
+    List<Write> writes = barrier.before(batch.writes);
     if (isTroubled()) {
       writes.addAll(batch.further(loans.covering()));
     }
     write(
         writes,
-        answers -> answered(batch, answers.subList(0, batch.writes.size()), nowNanos, nextNanos),
+        answers -> answered(batch, writes, answers.subList(0, batch.writes.size()), nowNanos, nextNanos),
         why -> failed(batch, why));
     if (isInOrder && !isTroubled()) {
       long worthNanos = current.isBehind ? 0 : pace.nanosUntilWorthGathering();
@@ -339,7 +357,7 @@ final class Merger {
     advance(consequence);
   }
 
-  private void answered(MergedBatch batch, List<Answer> answers, long sentNanos, long nextNanos) {
+  private void answered(MergedBatch batch, List<Write> sent, List<Answer> answers, long sentNanos, long nextNanos) {
     long nowNanos = ports.nanoClock().getAsLong();
     boolean allPassed = answers.stream().allMatch(Merger::hasPassed);
     boolean untied = answers.get(0).getUntied();
@@ -348,6 +366,7 @@ final class Merger {
       pace.answered(batch, nowNanos - sentNanos, /* ranOutOfTime= */ false);
       reachedMicros = batch.reachedMicros();
       nextRoundNanos = nextNanos;
+      barrier.passed(sent, answers);
       loans.confirm(batch, answers);
       return;
     }
@@ -390,6 +409,7 @@ final class Merger {
   private LoanOutcome.Builder end(boolean goOn, long nextNanos) {
     round = null;
     loans.noneIsAhead();
+    barrier.forget();
     hasRole &= goOn && isInOrder && !mustYield;
     mustYield = false;
     mustBeginAgain = false;

@@ -11,6 +11,11 @@ import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.RestoreAlarm;
 import io.fencepost.protocol.Witness;
+import com.google.common.collect.Iterables;
+import io.fencepost.protocol.ConfirmedWrite;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +50,10 @@ final class RestoreDetector {
   private final Ports ports;
   private final ProgressLog log;
   private final List<Witness> unlogged = new ArrayList<>();
+
+  /** Those that are in a record on its way through the log. */
+  private final ArrayDeque<Witness> unreplayed = new ArrayDeque<>();
+
   private long nextSlot;
 
   /** Of the batch that is being judged, in the order in which its lanes have ended. */
@@ -113,7 +122,11 @@ final class RestoreDetector {
 
   /** Once retried, the entries up to that token will pass for delivered, so they are a loss. */
   void tokenWasTaken(QueueEntry entry, long held) {
-    raiseAlarm(entry, held);
+    if (awaitsRepair()) {
+      rowHoldsOther(entry, held);
+    } else {
+      raiseAlarm(entry, held);
+    }
     Loss.Builder loss =
         Loss.newBuilder()
             .setEntity(entry.entity())
@@ -148,11 +161,40 @@ final class RestoreDetector {
   /** To the record that trims what was confirmed. */
   void addWitnessesTo(Progress.Builder progress) {
     progress.addAllWitnesses(unlogged);
+    unreplayed.addAll(unlogged);
     unlogged.clear();
     if (taken != null) {
       progress.setAlarm(taken);
       taken = null;
     }
+  }
+
+  /** A record that was given so many witnesses has been replayed. */
+  void replayed(int witnesses) {
+    for (int i = 0; i < witnesses; i++) {
+      unreplayed.remove();
+    }
+  }
+
+  /** All of them, since the newest may have been confirmed after a loss that nobody has noticed. */
+  List<ConfirmedWrite> confirmedWrites() {
+    Map<String, Long> highest = new LinkedHashMap<>();
+    for (Witness it : Iterables.concat(queue.witnesses().oldestFirst(), unreplayed, unlogged)) {
+      highest.merge(it.getEntity(), it.getToken(), Math::max);
+    }
+    return highest.entrySet().stream()
+        .map(it -> ConfirmedWrite.newBuilder().setEntity(it.getKey()).setToken(it.getValue()).build())
+        .toList();
+  }
+
+  /** Whether the database has lost updates that a rewind or a resync may yet bring back. */
+  boolean awaitsRepair() {
+    return queue
+        .witnesses()
+        .alarm()
+        .filter(it -> !it.getAnswered() && !it.getLost().getEntity().isEmpty())
+        .filter(it -> it.getDatabaseToken() < it.getLost().getToken())
+        .isPresent();
   }
 
   boolean isCrowded() {

@@ -431,6 +431,12 @@ public final class ApplyQueue {
     if (control.hasLetBy()) {
       letBy.put(control.getLetBy().getEntity(), control.getLetBy().getToken());
     }
+    if (control.getResynced()) {
+      witnesses
+          .alarm()
+          .map(it -> Progress.newBuilder().setAlarm(it.toBuilder().setAnswered(true)).build())
+          .ifPresent(witnesses::replay);
+    }
     witnesses.clearAlarm(control.getClearAlarmsList());
     fates.replay(control);
     earlierOffers.replay(control);

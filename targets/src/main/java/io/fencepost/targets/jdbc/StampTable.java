@@ -116,7 +116,6 @@ public final class StampTable {
    * @return what the transaction must give to {@link #noteRows} at its end
    */
   public List<TokenTable> holdFor(Connection connection, List<Write> writes) throws SQLException {
-    dialect.inspector().requireEpochOf(connection, writes);
     if (own.isEmpty()) {
       return List.of();
     }

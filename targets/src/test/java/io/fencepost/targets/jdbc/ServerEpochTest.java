@@ -25,7 +25,7 @@ class ServerEpochTest {
   @TempDir Path folder;
 
   @Test
-  void aPromotionShowsAndKeepsOrderedWritesOutButACrashDoesNot() throws IOException, SQLException {
+  void aPromotionShowsButACrashDoesNot() throws IOException, SQLException {
     ServerFolder files = new ServerFolder(folder.resolve("pg/data"), folder.resolve("pg/log"));
     try (DatabaseServer server = DatabaseServer.install(DatabaseServer.Kind.POSTGRES, files)) {
       server.restart();
@@ -40,15 +40,6 @@ class ServerEpochTest {
       }
       ServerEpoch promoted = epochOf(server);
       assertThat(promoted).isEqualTo(first.toBuilder().setTimeline(2).build());
-
-      try (Target target = Server.connect(server.url(), "{}")) {
-        Write.Builder ordered = write("a", 1, 0).toBuilder().setCommittedUs(1);
-        assertThatThrownBy(target.apply(List.of(ordered.setEpoch(first).build()))::join)
-            .hasMessageContaining("failed over");
-        assertThat(target.apply(List.of(ordered.setEpoch(promoted).build())).join())
-            .map(Answer::getVerdict)
-            .containsExactly(APPLIED);
-      }
     }
   }
 

@@ -213,6 +213,9 @@ final class Attempt {
         succession.addRefused(write);
       }
     }
+    if (!succession.passed().isEmpty()) {
+      repeatGuard.predecessors().require(connection);
+    }
     atomicity.requireRepeatable(connection, succession.passed());
     if (atomicity.versionsByTransaction() && mayWriteRowTwice(succession.passed())) {
       throw new Entangled(Entangled.By.VERSION);
@@ -259,6 +262,7 @@ final class Attempt {
     repeatGuard.unanswered().committing(begun);
     strategy.fence().commit(connection);
     repeatGuard.unanswered().answered(begun);
+    repeatGuard.predecessors().committed(begun);
     inDoubt = false;
     return answers;
   }

@@ -207,6 +207,7 @@ public final class Lanes {
         0,
         writes.get(0).toBuilder()
             .clearCommittedUs()
+            .clearFollows()
             .clearCouldBeOrdered()
             .clearOutOfTurn()
             .build());
@@ -256,7 +257,7 @@ public final class Lanes {
         continue;
       }
       if (FINAL.contains(answer.getVerdict())) {
-        settle(places.get(i), answer, number);
+        settle(places.get(i), answer.toBuilder().setBesideOrder(true).build(), number);
         continue;
       }
       left.add(entity);
@@ -400,6 +401,8 @@ public final class Lanes {
             .setCouldBeOrdered(head.getCouldBeOrdered())
             .setOutOfTurn(head.getOutOfTurn())
             .setCanWait(head.getCanWait())
+            .clearFollows()
+            .addAllFollows(head.getFollowsList())
             .build());
     return writes;
   }

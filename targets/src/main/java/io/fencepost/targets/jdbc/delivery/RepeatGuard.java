@@ -87,16 +87,19 @@ public final class RepeatGuard {
   private final WriteStrategy strategy;
   private final JdbcOptions options;
   private final UnansweredWrites unanswered;
+  private final Predecessors predecessors;
   private List<Witness> witnesses = List.of();
 
   public RepeatGuard(WriteStrategy strategy, JdbcOptions options, UnansweredWrites unanswered) {
     this.strategy = strategy;
     this.options = options;
     this.unanswered = unanswered;
+    predecessors = new Predecessors(strategy);
   }
 
   /** Before each connection's first statement, so that no snapshot is older than a witness. */
   public void prepareFor(List<Write> batch, FenceOwner owner) throws SQLException {
+    predecessors.prepareFor(batch);
     Optional<Write> repeat =
         batch.stream()
             .filter(it -> mayBeRepeat(it) && (options.hasColumns() || !setsOnlyState(it)))
@@ -112,6 +115,10 @@ public final class RepeatGuard {
 
   UnansweredWrites unanswered() {
     return unanswered;
+  }
+
+  Predecessors predecessors() {
+    return predecessors;
   }
 
   Look look(Connection connection, LockedTokens tokens) {
