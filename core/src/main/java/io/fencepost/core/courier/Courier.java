@@ -145,7 +145,9 @@ public final class Courier {
     fastLane = new FastLane(chains, order);
     conflicts = new Conflicts(queue, chains, order, deliveryProgress, ports);
     Function<Lender.Source, Lender> lender =
-        source -> new Lender(source, queue, chains, times, restoreDetector, range, firstTokenOfReign, ports);
+        source ->
+            new Lender(
+                source, queue, chains, times, restoreDetector, range, firstTokenOfReign, ports);
     long periodNanos = settings.deliveryMillis() * 1_000_000L;
     orderMerger =
         new Merger(MergeCall.Stream.IN_ORDER, lender.apply(order), queue, ports, periodNanos);

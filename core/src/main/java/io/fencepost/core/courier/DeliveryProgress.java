@@ -220,9 +220,9 @@ final class DeliveryProgress {
     log.add(
         draft.setDatabase(queue.database().getId()).build(),
         () -> {
-restoreDetector.replayed(witnesses);
-replayed(kept, shelving, entries, bytes);
-});
+          restoreDetector.replayed(witnesses);
+          replayed(kept, shelving, entries, bytes);
+        });
     draft = Progress.newBuilder();
     named = new ArrayList<>();
     positions.clear();

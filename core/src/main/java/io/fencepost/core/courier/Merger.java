@@ -327,7 +327,8 @@ final class Merger {
     }
     write(
         writes,
-        answers -> answered(batch, writes, answers.subList(0, batch.writes.size()), nowNanos, nextNanos),
+        answers ->
+            answered(batch, writes, answers.subList(0, batch.writes.size()), nowNanos, nextNanos),
         why -> failed(batch, why));
     if (isInOrder && !isTroubled()) {
       long worthNanos = current.isBehind ? 0 : pace.nanosUntilWorthGathering();
@@ -357,7 +358,8 @@ final class Merger {
     advance(consequence);
   }
 
-  private void answered(MergedBatch batch, List<Write> sent, List<Answer> answers, long sentNanos, long nextNanos) {
+  private void answered(
+      MergedBatch batch, List<Write> sent, List<Answer> answers, long sentNanos, long nextNanos) {
     long nowNanos = ports.nanoClock().getAsLong();
     boolean allPassed = answers.stream().allMatch(Merger::hasPassed);
     boolean untied = answers.get(0).getUntied();

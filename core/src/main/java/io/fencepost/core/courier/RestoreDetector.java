@@ -1,24 +1,24 @@
 package io.fencepost.core.courier;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.QueueEntry;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.ConfirmedWrite;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.Progress;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.RestoreAlarm;
 import io.fencepost.protocol.Witness;
-import com.google.common.collect.Iterables;
-import io.fencepost.protocol.ConfirmedWrite;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -183,7 +183,9 @@ final class RestoreDetector {
       highest.merge(it.getEntity(), it.getToken(), Math::max);
     }
     return highest.entrySet().stream()
-        .map(it -> ConfirmedWrite.newBuilder().setEntity(it.getKey()).setToken(it.getValue()).build())
+        .map(
+            it ->
+                ConfirmedWrite.newBuilder().setEntity(it.getKey()).setToken(it.getValue()).build())
         .toList();
   }
 

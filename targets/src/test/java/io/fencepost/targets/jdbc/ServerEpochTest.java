@@ -1,13 +1,8 @@
 package io.fencepost.targets.jdbc;
 
-import static io.fencepost.protocol.Answer.Verdict.APPLIED;
-import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.ServerEpoch;
-import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.testbed.DatabaseServer;
@@ -17,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

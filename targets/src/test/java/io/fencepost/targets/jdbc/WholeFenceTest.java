@@ -101,6 +101,37 @@ class WholeFenceTest extends OnEachServer {
     assertThat(verdicts(successor, next)).containsExactly(APPLIED);
   }
 
+  /** No witness shows it. The part before the event passes in a transaction of its own. */
+  @ParameterizedTest
+  @EnumSource
+  void aFenceThatLacksNothingButUnconfirmedUpdatesRunsNoEventAgain(Way way) {
+    Target target = connectAs(owner, way.options);
+    confirm(target, withPart("a", 1, 0, "10"), onlyEvents("b", 2, 0, charge(2)));
+    tablesOf(way).forEach(table -> copy(table, "early"));
+    Write part = repeated(withPart("a", 3, 1, "30"));
+    Write[] events = {
+      repeated(onlyEvents("a", 4, 3, charge(4))),
+      repeated(onlyEvents("b", 5, 2, charge(5))),
+      repeated(onlyEvents("new", 6, 0, charge(6)))
+    };
+    offer(target, part);
+    assertThat(verdicts(target, events)).containsOnly(APPLIED);
+    offer(target, withPart("b", 7, 5, "70"));
+    tablesOf(way).forEach(table -> putBack(table, "early"));
+
+    assertThat(verdicts(target, part)).containsExactly(APPLIED);
+    assertThat(verdicts(target, events)).containsOnly(UNDECIDED);
+    assertThat(verdicts(target, repeated(onlyEvents("never run", 8, 0, charge(8)))))
+        .containsExactly(APPLIED);
+    assertThat(server.query("SELECT cents FROM charges"))
+        .containsExactlyInAnyOrder("2", "4", "5", "6", "8");
+
+    assertThat(verdicts(target, events[1].toBuilder().setMayRunAgain(true).build()))
+        .containsExactly(APPLIED);
+    assertThat(verdicts(target, repeated(onlyEvents("b", 9, 5, charge(9)))))
+        .containsExactly(APPLIED);
+  }
+
   @Test
   void afterARepairOnlyTheUpdateWhoseCommitWasUnansweredIsUndecided() throws IOException {
     try (Relay relay = new Relay(server.process())) {

@@ -161,7 +161,7 @@ final class Attempt {
     tokens.requireNonePassedOver(connection);
     RowChanges rows = strategy.changes(connection, tokens, writes);
     Restores restores = new Restores(strategy, connection, writes);
-    RepeatGuard.Look repeats = repeatGuard.look(connection, tokens);
+    RepeatGuard.Look repeats = repeatGuard.look(connection, tokens, stamps.keys(), writes);
     Map<String, Long> advanced = new HashMap<>();
     List<Answer> answers = new ArrayList<>(writes.size());
     sideEffects = strategy.fence().sideEffects(connection, events.writingBeside(strategy));
@@ -216,6 +216,7 @@ final class Attempt {
     if (!succession.passed().isEmpty()) {
       repeatGuard.predecessors().require(connection);
     }
+    Map<Long, Integer> copies = repeats.copiesOf(succession.passed());
     atomicity.requireRepeatable(connection, succession.passed());
     if (atomicity.versionsByTransaction() && mayWriteRowTwice(succession.passed())) {
       throw new Entangled(Entangled.By.VERSION);
@@ -248,7 +249,9 @@ final class Attempt {
     GiveUpTraces.explain(connection, stamps.keys(), writes, answers);
     LostRuns lostRuns = new LostRuns(connection, stamps.keys());
     lostRuns.explain(writes, answers);
-    stamps.keys().note(connection, passed, lostRuns.leftBy(passed));
+    Map<Long, Integer> digits = new HashMap<>(copies);
+    digits.putAll(lostRuns.leftBy(passed));
+    stamps.keys().note(connection, passed, digits);
     if (passed.isEmpty()) {
       strategy.fence().syncAtCommit(connection);
     } else {

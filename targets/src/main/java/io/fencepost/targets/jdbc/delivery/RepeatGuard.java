@@ -9,20 +9,24 @@ import io.fencepost.protocol.OwnStatements;
 import io.fencepost.protocol.Witness;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.FenceOwner;
+import io.fencepost.targets.jdbc.KeySlots;
 import io.fencepost.targets.jdbc.LockedTokens;
 import io.fencepost.targets.jdbc.UnansweredWrites;
 import io.fencepost.targets.jdbc.WriteStrategy;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one batch from running an update that may have taken effect already. The fence alone does
  * that, unless it has gone back without its data. So before it is believed about an update that may
- * be a repeat, it must show the tokens that it is known to have had. See
- * journal/undecided-updates.md.
+ * be a repeat, it must show the tokens that it is known to have had, and agree with their {@link
+ * TokenCopies}. See journal/undecided-updates.md.
  */
 public final class RepeatGuard {
   private static final String UNDECIDED =
@@ -32,11 +36,16 @@ public final class RepeatGuard {
   final class Look {
     private final Connection connection;
     private final LockedTokens tokens;
+    private final TokenCopies copies;
+    private final List<Write> writes;
     private @Nullable Boolean lacksWitness;
+    private @Nullable Set<String> unlikeTheirCopies;
 
-    private Look(Connection connection, LockedTokens tokens) {
+    private Look(Connection connection, LockedTokens tokens, KeySlots slots, List<Write> writes) {
       this.connection = connection;
       this.tokens = tokens;
+      this.writes = writes;
+      copies = new TokenCopies(connection, slots, strategy);
     }
 
     /** For a write that has passed the fence. */
@@ -62,10 +71,38 @@ public final class RepeatGuard {
           && strategy.matches(write.getValue(), rows.get(0).getValue());
     }
 
+    /**
+     * The digits that copy these writes' tokens. A repeat leaves a copy that differs as it is,
+     * since that may be the only sign that its entity's next update has run too.
+     */
+    Map<Long, Integer> copiesOf(List<Write> passed) throws SQLException {
+      List<Write> due = new ArrayList<>();
+      for (Write write : keepsCopies() ? passed : List.<Write>of()) {
+        if (!mayBeRepeat(write) || !isUnlikeItsCopy(write)) {
+          due.add(write);
+        }
+      }
+      return TokenCopies.leftBy(due);
+    }
+
+    private boolean isUnlikeItsCopy(Write write) throws SQLException {
+      if (unlikeTheirCopies == null) {
+        List<String> repeats =
+            writes.stream()
+                .filter(RepeatGuard.this::mayBeRepeat)
+                .map(Write::getEntity)
+                .distinct()
+                .toList();
+        unlikeTheirCopies = keepsCopies() ? copies.differing(repeats, tokens) : Set.of();
+      }
+      return unlikeTheirCopies.contains(write.getEntity());
+    }
+
     private boolean isDoubted(Write write) throws SQLException {
       return write.getFenceWentBack()
           || tokens.ofLastNote(write.getEntity()) >= write.getToken()
-          || lacksWitness();
+          || lacksWitness()
+          || isUnlikeItsCopy(write);
     }
 
     private boolean lacksWitness() throws SQLException {
@@ -121,8 +158,16 @@ public final class RepeatGuard {
     return predecessors;
   }
 
-  Look look(Connection connection, LockedTokens tokens) {
-    return new Look(connection, tokens);
+  Look look(Connection connection, LockedTokens tokens, KeySlots slots, List<Write> writes) {
+    return new Look(connection, tokens, slots, writes);
+  }
+
+  /** Whether the database may get any write that does more than set a state. */
+  private boolean keepsCopies() {
+    OwnStatements own = options.getStatements();
+    return options.getEventsCount() > 0
+        || !own.getDelete().isBlank()
+        || !own.getWrite().equals(own.getRestore());
   }
 
   private boolean mayBeRepeat(Write write) {
