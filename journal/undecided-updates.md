@@ -35,6 +35,8 @@ None of these was built, so there are no numbers.
 
 ## What it cannot see
 
+This was so until [a second copy of each token](second-copy-of-tokens.md) was built. It still is if the stamp's table is put back with the fence.
+
 A fence may be put back to a state that lacks nothing but the unconfirmed update. Unless the table of digests or an emptied table shows that, it looks just like a commit that failed, and the update runs again.
 Witnesses are a sample of the latest confirmed writes, so the same holds if only older rows were deleted along with it.
 

@@ -2,7 +2,6 @@ package io.fencepost.targets.jdbc;
 
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.ServerEpoch;
-import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import io.fencepost.targets.jdbc.ties.KeyCatalogue;
 import java.sql.Connection;
@@ -55,9 +54,6 @@ public interface Inspector {
   default CompletableFuture<Optional<ServerEpoch>> epoch(DatabaseCalls calls) {
     return CompletableFuture.completedFuture(Optional.empty());
   }
-
-  /** Within the transaction of those writes. See {@code Write.epoch}. */
-  default void requireEpochOf(Connection connection, List<Write> writes) throws SQLException {}
 
   /** Those that cover all rows. A column is "" where an index has an expression. */
   List<Index> indexes(Connection connection, String table) throws SQLException;

@@ -1,14 +1,10 @@
 package io.fencepost.targets.jdbc.postgres;
 
 import io.fencepost.protocol.ServerEpoch;
-import io.fencepost.protocol.Write;
-import io.fencepost.targets.NotStamped;
 import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 
 /**
  * Which server this is. The timeline rises when a standby is promoted or a backup is recovered,
@@ -37,20 +33,6 @@ final class PostgresEpoch {
     long system = Long.parseLong(Sql.text(connection, SYSTEM));
     return Optional.of(
         ServerEpoch.newBuilder().setSystem(system).setTimeline(timelineOf(connection)).build());
-  }
-
-  /**
-   * Keeps updates that go in order from a server whose fail-over their shards have yet to notice.
-   */
-  static void requireFor(Connection connection, List<Write> writes) throws SQLException {
-    OptionalInt earliest =
-        writes.stream()
-            .filter(write -> write.getCommittedUs() != 0 && write.hasEpoch())
-            .mapToInt(write -> write.getEpoch().getTimeline())
-            .min();
-    if (earliest.isPresent() && earliest.getAsInt() < timelineOf(connection)) {
-      throw new NotStamped("The server has failed over, and may lack earlier updates.");
-    }
   }
 
   private static int timelineOf(Connection connection) throws SQLException {

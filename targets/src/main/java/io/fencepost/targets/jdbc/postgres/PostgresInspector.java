@@ -2,7 +2,6 @@ package io.fencepost.targets.jdbc.postgres;
 
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.ServerEpoch;
-import io.fencepost.protocol.Write;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.Inspector;
 import io.fencepost.targets.jdbc.session.DatabaseCalls;
@@ -114,11 +113,6 @@ final class PostgresInspector implements Inspector {
   @Override
   public CompletableFuture<Optional<ServerEpoch>> epoch(DatabaseCalls calls) {
     return calls.submit(PostgresEpoch::of);
-  }
-
-  @Override
-  public void requireEpochOf(Connection connection, List<Write> writes) throws SQLException {
-    PostgresEpoch.requireFor(connection, writes);
   }
 
   @Override
