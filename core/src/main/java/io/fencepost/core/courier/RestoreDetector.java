@@ -113,7 +113,7 @@ final class RestoreDetector {
         .ifPresent(
             loss -> {
               foundBehind(loss.getEntity(), loss.getThrough(), loss.getAfter());
-              if (!loss.getUnsure()) {
+              if (!loss.getUnsure() || loss.getRepaired()) {
                 Witness written = witness(loss.getEntity(), loss.getThrough());
                 log.add(newProgress().addWitnesses(written).build(), () -> {});
               }
@@ -246,11 +246,8 @@ final class RestoreDetector {
   }
 
   private RestoreAlarm alarm(Witness lost, long held) {
-    return RestoreAlarm.newBuilder()
-        .setLost(lost)
-        .setDatabaseToken(held)
-        .setNoticedMs(ports.wallClock().getAsLong())
-        .build();
+    RestoreAlarm.Builder next = RestoreAlarm.newBuilder().setLost(lost).setDatabaseToken(held);
+    return queue.witnesses().following(next.setNoticedMs(ports.wallClock().getAsLong()).build());
   }
 
   private Progress.Builder newProgress() {

@@ -63,9 +63,7 @@ final class FailOvers {
             && noticedMillis - lost.getMin() <= OLDEST_LOSS_MILLIS;
   }
 
-  /**
-   * Until the server is noted, a write names none, and so would pass whatever a fail-over has lost.
-   */
+  /** Until the server is noted, a fail-over would leave tied updates waiting for an operator. */
   boolean isYetToNoteServer() {
     return !hasLooked && queue.rewinds().epoch().isEmpty() && Courier.mayHaveTies(queue.database());
   }

@@ -174,10 +174,10 @@ public final class ApplyQueue {
 
   /** What a courier offers for that entry. */
   public Write toWrite(QueueEntry entry) {
-    return rewinds.addedTo(withoutEpoch(entry));
+    return rewinds.addedTo(withoutRewind(entry));
   }
 
-  private Write withoutEpoch(QueueEntry entry) {
+  private Write withoutRewind(QueueEntry entry) {
     Write write = resumptions.amend(entry, asQueued(entry));
     if (!write.hasReplaces()) {
       return write;
@@ -432,10 +432,7 @@ public final class ApplyQueue {
       letBy.put(control.getLetBy().getEntity(), control.getLetBy().getToken());
     }
     if (control.getResynced()) {
-      witnesses
-          .alarm()
-          .map(it -> Progress.newBuilder().setAlarm(it.toBuilder().setAnswered(true)).build())
-          .ifPresent(witnesses::replay);
+      witnesses.answerAlarm();
     }
     witnesses.clearAlarm(control.getClearAlarmsList());
     fates.replay(control);

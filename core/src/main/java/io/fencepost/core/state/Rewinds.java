@@ -91,12 +91,7 @@ public final class Rewinds {
   }
 
   Write addedTo(Write write) {
-    if (epoch.getTimeline() == 0 && !hasDealtWithLoss()) {
-      return write;
-    }
-    Write.Builder amended =
-        write.toBuilder().setAfterRewind(hasDealtWithLoss() ? latest.getId() : 0);
-    return (epoch.getTimeline() == 0 ? amended : amended.setEpoch(epoch)).build();
+    return hasDealtWithLoss() ? write.toBuilder().setAfterRewind(latest.getId()).build() : write;
   }
 
   void forgetEpoch() {

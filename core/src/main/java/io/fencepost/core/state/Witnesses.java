@@ -121,6 +121,11 @@ public final class Witnesses {
     }
   }
 
+  /** It stays, but nothing more will come back. */
+  void answerAlarm() {
+    alarm = alarm == null ? null : alarm.toBuilder().setAnswered(true).build();
+  }
+
   /** All that the database has lost is queued again. */
   void dropAlarm() {
     alarm = null;

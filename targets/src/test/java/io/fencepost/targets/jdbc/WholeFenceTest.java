@@ -121,7 +121,7 @@ class WholeFenceTest extends OnEachServer {
 
     assertThat(verdicts(target, part)).containsExactly(APPLIED);
     assertThat(verdicts(target, events)).containsOnly(UNDECIDED);
-    assertThat(verdicts(target, repeated(onlyEvents("never run", 8, 0, charge(8)))))
+    assertThat(verdicts(target, repeated(onlyEvents("never", 8, 0, charge(8)))))
         .containsExactly(APPLIED);
     assertThat(server.query("SELECT cents FROM charges"))
         .containsExactlyInAnyOrder("2", "4", "5", "6", "8");

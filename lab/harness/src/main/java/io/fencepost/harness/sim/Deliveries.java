@@ -101,7 +101,7 @@ final class Deliveries {
             .clearMayBeRepeat()
             .clearMayRunAgain()
             .clearAfterRewind()
-            .clearEpoch()
+            .clearFollows()
             .clearFenceWentBack()
             .clearAlsoRestores()
             .clearDecision()
