@@ -32,14 +32,6 @@ public interface Atomicity {
     return false;
   }
 
-  /**
-   * Likewise: whether an event may use something that its own part's write has left in the session.
-   * False too where {@link SideEffects} can tell.
-   */
-  default boolean mayPassThroughSession() {
-    return false;
-  }
-
   /** Their transaction has ended without a rollback that {@link #hasLeftEffects} could judge. */
   default void interrupted(List<Write> writes) {}
 

@@ -101,13 +101,8 @@ public interface Dialect {
     return List.of();
   }
 
-  /**
-   * Queues a department's statement once for each list of arguments, in order.
-   *
-   * @param mayShare whether they may be {@link SharedInserts}
-   */
-  void runEach(Connection connection, String sql, List<List<JsonNode>> runs, boolean mayShare)
-      throws SQLException;
+  /** Queues a department's statement once for each list of arguments, in order. */
+  void runEach(Connection connection, String sql, List<List<JsonNode>> runs) throws SQLException;
 
   /** The statement that makes the {@link HistoryTable}, if it is missing. */
   String defineHistory();

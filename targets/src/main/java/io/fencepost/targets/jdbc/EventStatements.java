@@ -55,24 +55,6 @@ public final class EventStatements {
     runner.run(connection, runs);
   }
 
-  /** The same for different entities, whose events may change places and share statements. */
-  public void runTogether(Connection connection, List<Write> writes) throws SQLException {
-    int most = writes.stream().mapToInt(this::runsOf).max().orElse(0);
-    for (int index = 0; index < most; index++) {
-      Map<String, List<StatementRunner.Run>> alike = new TreeMap<>();
-      for (Write write : writes) {
-        if (index < runsOf(write)) {
-          alike
-              .computeIfAbsent(write.getEvents(index).getType(), type -> new ArrayList<>())
-              .add(runOf(write, index));
-        }
-      }
-      for (List<StatementRunner.Run> runs : alike.values()) {
-        runner.run(connection, runs, /* mayShare= */ true);
-      }
-    }
-  }
-
   private StatementRunner.Run runOf(Write write, int index) throws SQLException {
     QueuedEvent event = write.getEvents(index);
     NamedStatement statement = statementFor(event);

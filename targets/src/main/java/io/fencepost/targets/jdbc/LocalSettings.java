@@ -43,20 +43,8 @@ public final class LocalSettings {
           WHERE text ~* ($$\\m$$ || regexp_replace(setting.name, $$\\W$$, '.', 'g') || $$"?\\s*\\($$))
       SELECT 1 FROM setting WHERE id = 0 OR id IN (SELECT tgfoid FROM pg_trigger)""";
 
-  /** In a stored expression, those two functions have these numbers. */
-  private static final String ASKS_FOR_DRAWN_NUMBER =
-      """
-      SELECT 1 WHERE ?::text ~* 'currval|lastval'
-      OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384
-        AND coalesce(nullif(prosrc, ''), pg_get_functiondef(oid)) ~* 'currval|lastval')
-      OR EXISTS (SELECT FROM pg_attrdef WHERE adbin::text ~ ':funcid (1575|2559) ')
-      OR EXISTS (SELECT FROM pg_rewrite WHERE oid >= 16384 AND ev_action::text ~ ':funcid (1575|2559) ')""";
-
   private static final String CAN_READ_ROUTINES =
       "SELECT has_table_privilege('pg_proc', 'SELECT') AND has_table_privilege('pg_settings', 'SELECT') AND has_function_privilege('pg_get_functiondef(oid)', 'EXECUTE')";
-
-  private static final String CAN_READ_EXPRESSIONS =
-      "SELECT has_table_privilege('pg_attrdef', 'SELECT') AND has_table_privilege('pg_rewrite', 'SELECT')";
 
   /** A routine that cannot be read may set anything. */
   private static final String MAY_RUN_A_ROUTINE =
@@ -74,12 +62,7 @@ public final class LocalSettings {
 
   /** Commas part the names. */
   private record Found(
-      String names,
-      String settable,
-      boolean hasUnnamed,
-      boolean asksForDrawnNumber,
-      boolean couldRead,
-      long untilNanos) {}
+      String names, String settable, boolean hasUnnamed, boolean couldRead, long untilNanos) {}
 
   private volatile @Nullable Found found;
 
@@ -110,25 +93,13 @@ public final class LocalSettings {
     return last != null && last.couldRead();
   }
 
-  /** Likewise: whether any code uses {@code currval} or {@code lastval}. */
-  public boolean mayAskForDrawnNumber() {
-    Found last = found;
-    return last == null || last.asksForDrawnNumber();
-  }
-
   private static Found search(Connection connection, List<String> statements) throws SQLException {
     Sql.flush(connection);
     long startNanos = System.nanoTime();
     String code = String.join("\n", statements);
     if (!Sql.text(connection, CAN_READ_ROUTINES).equals("t")) {
       boolean mayRunAny = Sql.text(connection, MAY_RUN_A_ROUTINE, code).equals("t");
-      return new Found(
-          "",
-          "",
-          mayRunAny,
-          /* asksForDrawnNumber= */ true,
-          /* couldRead= */ false,
-          validUntil(startNanos));
+      return new Found("", "", mayRunAny, /* couldRead= */ false, validUntil(startNanos));
     }
     List<Map.Entry<String, Boolean>> all =
         Sql.query(
@@ -140,8 +111,6 @@ public final class LocalSettings {
         all.stream().map(Map.Entry::getKey).collect(joining(",")),
         all.stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).collect(joining(",")),
         !Sql.text(connection, SETS_THE_UNNAMED, code).isEmpty(),
-        !Sql.text(connection, CAN_READ_EXPRESSIONS).equals("t")
-            || !Sql.text(connection, ASKS_FOR_DRAWN_NUMBER, code).isEmpty(),
         /* couldRead= */ true,
         validUntil(startNanos));
   }

@@ -15,18 +15,13 @@ public interface SideEffects {
   /** Queues the undoing of what an update has set for the rest of its transaction. */
   default void putSettingsBack() {}
 
-  /** After {@link #begin}: whether that has anything to do. */
-  default boolean maySetSettings() {
-    return false;
-  }
-
   /**
    * The same as {@link #putSettingsBack} after the last update, for the sake of Fencepost's own
    * statements.
    */
   default void putSettingsBackIfAllowed() {}
 
-  /** Whether a statement on that table is done with each row before it writes the next. */
+  /** Whether a statement on that table is done with each row, and all its code, before the next. */
   default Sql.Reply<Boolean> allowSharing(String table) {
     return () -> true;
   }
@@ -55,17 +50,6 @@ public interface SideEffects {
       throws SQLException {
     writing.run();
   }
-
-  /**
-   * For code that is declared independent: whether several updates' parts may be written in one go,
-   * and their events only afterwards.
-   */
-  default boolean allowSharingIfIndependent(boolean withEvents) {
-    return true;
-  }
-
-  /** Queues a check that parts which were written in one go have changed no setting. */
-  default void requireSettingsKept() {}
 
   /** Whether a statement could commit by itself, and with it the tokens of later updates. */
   default boolean mayCommit() {

@@ -38,10 +38,6 @@ final class StatementRunner {
 
   /** Queues them in order. */
   void run(Connection connection, List<Run> all) throws SQLException {
-    run(connection, all, /* mayShare= */ false);
-  }
-
-  void run(Connection connection, List<Run> all, boolean mayShare) throws SQLException {
     if (all.isEmpty()) {
       return;
     }
@@ -51,7 +47,7 @@ final class StatementRunner {
     for (Run each : all) {
       NamedStatement needed = each.statement();
       if (!needed.equals(current)) {
-        dialect.runEach(connection, current.sql(), runs, mayShare);
+        dialect.runEach(connection, current.sql(), runs);
         runs = new ArrayList<>();
         current = needed;
       }
@@ -62,7 +58,7 @@ final class StatementRunner {
       guard.requireNoneAmong(connection, arguments);
       runs.add(guard.withPlainBits(arguments));
     }
-    dialect.runEach(connection, current.sql(), runs, mayShare);
+    dialect.runEach(connection, current.sql(), runs);
   }
 
   /** Before a transaction that has {@link #run} anything commits. */

@@ -70,7 +70,6 @@ final class Attempt {
   private boolean inDoubt;
   private boolean isLean;
   private boolean isIndependent;
-  private Predicate<Write> hasUntiedEvents = write -> false;
   private SideEffects sideEffects = SideEffects.ROW_BY_ROW;
   private Optional<Step> lastCheck = Optional.empty();
   private Optional<WaitWatch> watch = Optional.empty();
@@ -107,10 +106,8 @@ final class Attempt {
 
   /**
    * @param independent whether the operator has declared the department's code so
-   * @param untied whether a write's events are known to be no reason for its order
    */
-  void beLean(boolean independent, Predicate<Write> untied) {
-    hasUntiedEvents = untied;
+  void beLean(boolean independent) {
     isLean = true;
     isIndependent = independent;
   }
@@ -150,10 +147,8 @@ final class Attempt {
   private List<Answer> run(Connection connection) throws SQLException {
     atomicity.requireBeforeWriting(connection);
     if (isLean) {
-      boolean eventsMayFollow =
-          isIndependent && !atomicity.mayPassThroughSession()
-              || writes.stream().allMatch(it -> it.getEventsCount() == 0);
-      Lean.of(connection).begin(/* singly= */ manner != Manner.IN_ANY_ORDER || !eventsMayFollow);
+      boolean hasEvents = writes.stream().anyMatch(it -> it.getEventsCount() > 0);
+      Lean.of(connection).begin(/* singly= */ manner != Manner.IN_ANY_ORDER || hasEvents);
     }
     tokens.lookAhead(connection);
     List<StampTable.TokenTable> neverHadRows = stamps.holdFor(connection, writes);
@@ -287,12 +282,7 @@ final class Attempt {
 
   /** A table that keeps its history must not see two updates of one row in one transaction. */
   private void write(Succession succession, RowChanges rows) throws SQLException {
-    Sql.Action writing =
-        () ->
-            succession.run(
-                manner == Manner.IN_ANY_ORDER,
-                isIndependent,
-                write -> hasUntiedEvents.test(write) && !atomicity.mayPassThroughSession());
+    Sql.Action writing = () -> succession.run(manner == Manner.IN_ANY_ORDER, isIndependent);
     List<Write> passed = succession.passed();
     if (!mayWriteRowTwice(passed) || manner == Manner.AS_ONE) {
       writing.run();

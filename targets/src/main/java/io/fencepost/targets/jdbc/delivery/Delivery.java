@@ -388,7 +388,7 @@ public final class Delivery {
     if (onlySifts) {
       attempt.onlySift(this::isRefusal);
     } else if (piece.size() > 1 && !wasSurprised && shared.lean().isWorthTrying()) {
-      attempt.beLean(shared.ties().isCodeDeclared(), shared.ties().untiedEvents(ties));
+      attempt.beLean(shared.ties().isCodeDeclared());
     }
     if (piece.size() == 1
         && !isRehearsing

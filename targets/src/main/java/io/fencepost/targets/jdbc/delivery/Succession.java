@@ -16,7 +16,6 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,9 +28,11 @@ import java.util.function.Predicate;
  * reads it back and runs the events. Those of a deletion run before it, while their row is there.
  * All of that is only queued, and fails when the answers come.
  *
- * <p>Neighbours without events may take those steps together, in {@link Rounds}, where the table's
- * {@link SideEffects} allow it. See journal/batches-in-succession.md. A {@link Lean} transaction
- * leaves most of the reading to its end.
+ * <p>The department's code for one write is done before that for the next begins, whatever has been
+ * declared, since code can pass values through its session. So only neighbours without events or
+ * child rows may take those steps together, in {@link Rounds}, where the table's {@link
+ * SideEffects} allow it. See journal/no-interleaving.md. A {@link Lean} transaction leaves most of
+ * the reading to its end.
  */
 final class Succession {
   /** Asking about a table's triggers takes as long as reading so many rows one by one. */
@@ -93,10 +94,8 @@ final class Succession {
   /**
    * @param inAnyOrder whether the writes of different entities may change places
    * @param isIndependent whether the operator has said so of the department's code too
-   * @param eventsMayWait whether a write's events may follow other entities' later parts
    */
-  void run(boolean inAnyOrder, boolean isIndependent, Predicate<Write> eventsMayWait)
-      throws SQLException {
+  void run(boolean inAnyOrder, boolean isIndependent) throws SQLException {
     if (judged.isEmpty()) {
       return;
     }
@@ -104,15 +103,11 @@ final class Succession {
     boolean isLean = Lean.of(connection).isOn();
     boolean tokensMayGoAhead = isLean && isIndependent && !sideEffects.mayCommit();
     foresees = isLean && !sideEffects.mayCommit();
-    if (tokensMayGoAhead && inAnyOrder) {
-      tokens.makeFirstRows(connection, passed());
-      runLean(this::runIndependently);
-      return;
-    }
     List<List<Write>> stretches = stretches();
     Sql.Reply<Boolean> mayShare =
         rows.table()
-            .filter(table -> inAnyOrder && stretches.size() < judged.size())
+            .filter(
+                table -> inAnyOrder && !rows.hasChildTables() && stretches.size() < judged.size())
             .map(sideEffects::allowSharing)
             .orElse(() -> false);
     tokens.makeFirstRows(connection, passed());
@@ -121,12 +116,7 @@ final class Succession {
     }
     boolean shares = mayShare.get();
     Sql.Action all = shares ? () -> runSharing(stretches) : () -> runSingly(judged);
-    if (tokensMayGoAhead
-        && rows.table().isPresent()
-        && !sideEffects.maySetSettings()
-        && sideEffects.allowSharingIfIndependent(/* withEvents= */ true)) {
-      runLean(() -> runWithEventsBehind(eventsMayWait));
-    } else if (isLean && !(shares && judged.stream().allMatch(this::isSharable))) {
+    if (isLean && !(shares && judged.stream().allMatch(this::isSharable))) {
       askAboutTriggers();
       runLean(all);
     } else {
@@ -151,67 +141,6 @@ final class Succession {
     rows.putOffReading(sideEffects.countsWrites());
     sideEffects.writeUnwatched(rows.table().get(), all, rows::rowsWritten);
     rows.readBackTheRest();
-  }
-
-  /**
-   * No entity's code sees another's token or row, so a round's tokens go first, in one statement.
-   */
-  private void runIndependently() throws SQLException {
-    for (List<Write> round : Rounds.of(judged)) {
-      List<Write> together = new ArrayList<>();
-      List<Write> singly = new ArrayList<>();
-      for (Write write : round) {
-        boolean hasEvents = write.getEventsCount() > 0;
-        boolean mayShare =
-            rows.table().isPresent()
-                && !(hasEvents && Lean.of(connection).writesSingly())
-                && sideEffects.allowSharingIfIndependent(hasEvents);
-        (mayShare && !isDeletion(write) ? together : singly).add(write);
-      }
-      advance(passedAmong(round));
-      if (!together.isEmpty()) {
-        requireUnchanged(together);
-        write(together);
-        sideEffects.requireSettingsKept();
-        runEventsOfAll(passedAmong(together));
-      }
-      runSingly(singly);
-    }
-  }
-
-  /** The parts keep their order. The events that may wait do, until their entity comes again. */
-  private void runWithEventsBehind(Predicate<Write> eventsMayWait) throws SQLException {
-    Map<String, Write> behind = new LinkedHashMap<>();
-    for (Write write : judged) {
-      Write earlier = behind.remove(write.getEntity());
-      if (earlier != null) {
-        runEventsOfAll(List.of(earlier));
-      }
-      if (refused.contains(write) || isDeletion(write) || !eventsMayWait.test(write)) {
-        runSingly(List.of(write));
-      } else {
-        requireUnchanged(List.of(write));
-        advance(List.of(write));
-        write(List.of(write));
-        behind.put(write.getEntity(), write);
-      }
-    }
-    runEventsOfAll(List.copyOf(behind.values()));
-  }
-
-  /** Of different entities, whose code is independent. */
-  private void runEventsOfAll(List<Write> passing) throws SQLException {
-    List<Write> due = passing.stream().filter(it -> it.getEventsCount() > 0).toList();
-    if (sideEffects.maySetSettings()) {
-      for (Write write : due) {
-        runEvents(List.of(write), any -> true);
-        sideEffects.putSettingsBack();
-      }
-    } else if (!due.isEmpty()) {
-      readBackBeforeEvents();
-      events.runTogether(connection, due);
-      isJustRead = entity -> false;
-    }
   }
 
   /** What will probably be noted goes with the token, which spares the fence a second write. */

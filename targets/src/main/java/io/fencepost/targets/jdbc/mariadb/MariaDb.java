@@ -16,7 +16,6 @@ import io.fencepost.targets.jdbc.Layout;
 import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.NamedStatement;
 import io.fencepost.targets.jdbc.Names;
-import io.fencepost.targets.jdbc.SharedInserts;
 import io.fencepost.targets.jdbc.StampTable;
 import io.fencepost.targets.jdbc.TableSql;
 import io.fencepost.targets.jdbc.children.ChildSql;
@@ -248,8 +247,7 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   @Override
-  public void runEach(
-      Connection connection, String sql, List<List<JsonNode>> runs, boolean mayShare)
+  public void runEach(Connection connection, String sql, List<List<JsonNode>> runs)
       throws SQLException {
     if (runs.isEmpty()) {
       return;
@@ -260,7 +258,6 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
         Suppliers.memoize(
             () -> new Destinations(sql, NamedStatement.outline(this, sql)).storedWhole());
 
-    List<SharedInserts.Run<@Nullable Object>> all = new ArrayList<>();
     for (List<JsonNode> run : runs) {
       List<@Nullable Object> arguments = new ArrayList<>();
       for (JsonNode value : run) {
@@ -268,14 +265,9 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
         boolean asNumber = isBeyondLong(value) && !keepsSpelling;
         arguments.add(asNumber ? numberOf(value) : bound(value));
       }
-      all.add(new SharedInserts.Run<>(forms.sqlFor(run), arguments, 1));
-    }
-    for (SharedInserts.Run<@Nullable Object> run : mayShare ? SharedInserts.of(this, all) : all) {
-      String sent = run.sql();
+      String sent = forms.sqlFor(run);
       Step step =
-          Step.of(sent, run.parameters())
-              .asDepartments()
-              .failingAs(it -> withoutSplicedData(sql, it));
+          Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it));
       if (Lean.of(connection).isOn()) {
         Sql.queue(connection, MariaDbWarnings.expectingNone(connection, step));
       } else {

@@ -38,10 +38,6 @@ final class MariaDbAtomicity implements Atomicity {
   private static final Pattern MAY_WRITE_A_JOIN =
       Pattern.compile("(?i)\\b(?:(?<!KEY\\s)UPDATE|DELETE)\\b");
 
-  private static final Pattern USES_SESSION =
-      Pattern.compile(
-          "(?i)@|\\b(?:LAST_INSERT_ID|ROW_COUNT|DIAGNOSTICS|LASTVAL|CURRVAL|PREVIOUS\\s+VALUE|TEMPORARY|CALL)\\b");
-
   private static final Pattern DYNAMIC = Pattern.compile("(?i)\\bEXECUTE\\b");
 
   private static final String UNSEEN =
@@ -72,7 +68,6 @@ final class MariaDbAtomicity implements Atomicity {
   private final AtomicReference<List<String>> changesOfSchema = new AtomicReference<>(List.of());
   private volatile long changingUntilNanos = System.nanoTime();
   private volatile boolean versionsByTransaction;
-  private volatile boolean mayPassThroughSession = true;
   private final List<String> statements;
   private final List<String> trusted;
   private final MariaDbIsolation isolation;
@@ -148,11 +143,6 @@ final class MariaDbAtomicity implements Atomicity {
   }
 
   @Override
-  public boolean mayPassThroughSession() {
-    return mayPassThroughSession;
-  }
-
-  @Override
   public void interrupted(List<Write> writes) {
     writes.forEach(write -> interrupted.add(new Update(write)));
   }
@@ -195,8 +185,6 @@ final class MariaDbAtomicity implements Atomicity {
     List<Entry> programs = MariaDbCatalogue.programs(connection);
     List<Entry> own = MariaDbCatalogue.statements(connection, statements);
     List<Entry> writers = reachedFrom(own, programs, Entry::mayName);
-    mayPassThroughSession =
-        writers.stream().anyMatch(it -> isOpaque(it) || USES_SESSION.matcher(it.text()).find());
     for (Entry writer : writers) {
       for (Entry table : tables) {
         if (writer.mayName(table)

@@ -13,11 +13,9 @@ import io.fencepost.targets.jdbc.FenceTable;
 import io.fencepost.targets.jdbc.HistoryTable;
 import io.fencepost.targets.jdbc.Inspector;
 import io.fencepost.targets.jdbc.Layout;
-import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.NamedStatement;
 import io.fencepost.targets.jdbc.Names;
 import io.fencepost.targets.jdbc.PolicyDoubt;
-import io.fencepost.targets.jdbc.SharedInserts;
 import io.fencepost.targets.jdbc.StampTable;
 import io.fencepost.targets.jdbc.TableSql;
 import io.fencepost.targets.jdbc.children.ChildSql;
@@ -206,38 +204,24 @@ public record Postgres(String url, String code) implements Dialect {
    * them, in a way that makes it compute every column.
    */
   @Override
-  public void runEach(
-      Connection connection, String sql, List<List<JsonNode>> runs, boolean mayShare)
+  public void runEach(Connection connection, String sql, List<List<JsonNode>> runs)
       throws SQLException {
     PostgresNumbers statement =
         ((PostgresSession) Transactions.of(connection).session())
             .statements()
             .computeIfAbsent(sql, it -> new PostgresNumbers(this, withoutRows(it)));
     PolicyDoubt doubt = PolicyDoubt.of(connection);
-    List<SharedInserts.Run<Untyped>> all = new ArrayList<>();
     for (List<JsonNode> arguments : runs) {
       List<Untyped> parameters = new ArrayList<>();
       for (JsonNode argument : arguments) {
         parameters.add(new Untyped(requireStorable(Fields.text(argument))));
       }
-      all.add(new SharedInserts.Run<>(statement.sqlFor(connection, arguments), parameters, 1));
-    }
-    for (SharedInserts.Run<Untyped> run : mayShare ? SharedInserts.of(this, all) : all) {
-      Step step = Step.of(run.sql(), run.parameters()).asDepartments();
-      if (run.rows() > 1) {
-        // One row may call a function that gives a set, for example, and several may not.
-        step =
-            step.failingAs(
-                it ->
-                    String.valueOf(it.getSQLState()).matches("(0A|42|54)...")
-                        ? Lean.surprise()
-                        : it);
-      }
+      Step step = Step.of(statement.sqlFor(connection, arguments), parameters).asDepartments();
       Sql.queue(
           connection,
           step.sql().startsWith(COUNT)
               ? step.eachRow(count -> doubt.noteRowsMet(count.getLong(1)))
-              : step.counting(met -> doubt.noteRowsMet(met / run.rows())));
+              : step.counting(doubt::noteRowsMet));
     }
   }
 

@@ -32,9 +32,10 @@ final class PostgresSideEffects implements SideEffects {
       """;
 
   /**
-   * Rules, cascades and the triggers that come after a row all run only once the statement has
-   * written every row. A key's mere check changes and records nothing. A trigger that names its own
-   * table may miss a row that has moved on, which no count would show.
+   * Whether writing the table runs none of the department's code: no rule, cascade or trigger, and
+   * no function of its own in a default, a check or a policy. Within one statement, those run in
+   * another order, or see other rows, than they would for each update. A key's mere check changes
+   * and records nothing.
    */
   private static final String TABLES_AND_WHETHER_ROW_BY_ROW =
       FAMILY
@@ -42,10 +43,13 @@ final class PostgresSideEffects implements SideEffects {
       SELECT id, current_setting('track_counts')::bool AND (
         SELECT relkind IN ('r', 'p') AND NOT relhasrules AND (
           SELECT count(*) = 0 FROM pg_trigger WHERE tgrelid = id AND tgenabled <> 'D' AND (
-            SELECT CASE WHEN tgisinternal THEN proname !~ 'check|noaction|restrict'
-              ELSE tgtype & 3 = 1 OR prosrc ~* ($$\\m$$ || regexp_replace(relname, $$\\W$$, '.', 'g') || $$\\M$$ COLLATE "C") END
-            FROM pg_proc WHERE oid = tgfoid))
-        FROM pg_class WHERE oid = id)
+            NOT tgisinternal OR (SELECT proname !~ 'check|noaction|restrict' FROM pg_proc WHERE oid = tgfoid)))
+        FROM pg_class WHERE oid = id) AND (
+        SELECT count(*) = 0 FROM pg_depend part
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = id
+          AND classid IN ('pg_attrdef'::regclass, 'pg_constraint'::regclass, 'pg_policy'::regclass)
+          AND (SELECT count(*) > 0 FROM pg_depend WHERE classid = part.classid AND objid = part.objid
+            AND refclassid = 'pg_proc'::regclass))
       FROM family""";
 
   private static final String WRITTEN =
@@ -147,11 +151,6 @@ final class PostgresSideEffects implements SideEffects {
   }
 
   @Override
-  public boolean maySetSettings() {
-    return puttingBack.isPresent();
-  }
-
-  @Override
   public void putSettingsBackIfAllowed() {
     forEachChangedSetting(any -> {});
   }
@@ -207,20 +206,6 @@ final class PostgresSideEffects implements SideEffects {
           if (byOthers.size() != 2 || !byOthers.get(0).equals(byOthers.get(1))) {
             throw Lean.surprise();
           }
-        });
-  }
-
-  /** An event may ask for the number that its own part's trigger or default has just drawn. */
-  @Override
-  public boolean allowSharingIfIndependent(boolean withEvents) {
-    return settings.canReadRoutines() && !(withEvents && settings.mayAskForDrawnNumber());
-  }
-
-  @Override
-  public void requireSettingsKept() {
-    forEachChangedSetting(
-        any -> {
-          throw Lean.surprise();
         });
   }
 

@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,13 +186,6 @@ public final class KnownTies {
         return List.of();
       }
     };
-  }
-
-  /** Tells the writes whose events are tied to nothing. A declared field may tie through them. */
-  public Predicate<Write> untiedEvents(Ties ties) {
-    Optional<TyingFields> tying =
-        tyingFields(ties).filter(it -> options.getTyingFieldsCount() == 0);
-    return write -> tying.isPresent() && !tying.get().tiesWhateverTheRow(write);
   }
 
   /** The tables may be others by the time that the database is back. */
