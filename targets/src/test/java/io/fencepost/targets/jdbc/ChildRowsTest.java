@@ -75,7 +75,7 @@ class ChildRowsTest extends OnEachServer {
   }
 
   @Test
-  void aBatchSharesItsStatements() {
+  void eachUpdateOfABatchHasStatementsOfItsOwn() {
     server.execute(
         "CREATE TABLE doses (patient int, drug int, mg int, PRIMARY KEY (patient, drug))");
     if (server == Server.POSTGRES) {
@@ -98,9 +98,9 @@ class ChildRowsTest extends OnEachServer {
 
     assertThat(server.query("SELECT concat(count(*), ' ', sum(mg)) FROM doses"))
         .containsExactly("512 2816");
-    // MariaDB's count has the parents and the fence too, and an update there takes 16 rows.
+    // Each inserts, changes and deletes a row. MariaDB's count has the parents and the fence too.
     assertThat(Double.parseDouble(server.query(counted).get(0)) - before)
-        .isLessThanOrEqualTo(server.either(3, 64));
+        .isBetween(3.0 * 256, server.either(3.0, 6.0) * 256);
   }
 
   @Test

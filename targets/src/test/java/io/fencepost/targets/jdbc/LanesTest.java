@@ -272,7 +272,7 @@ class LanesTest extends OnEachServer {
   }
 
   @Test
-  void aRefusedEventIsBlamedAloneAlthoughItSharedItsStatement() {
+  void aRefusedEventIsBlamedAloneAlthoughItSharedItsTransaction() {
     Target target = open(Way.COLUMNS);
     server.execute("ALTER TABLE orders ADD CHECK (id <> 'p40')");
     List<Write> batch =

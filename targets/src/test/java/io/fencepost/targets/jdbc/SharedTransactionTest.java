@@ -263,7 +263,7 @@ class SharedTransactionTest extends OnEachServer {
   }
 
   @Test
-  void updatesStillShareAStatementWhoseTriggerWritesOnlyElsewhere() {
+  void aTriggerForEachStatementSeesOneUpdate() {
     Target target = connect("{independent_entities: true}");
     offer(target);
     server.execute(
@@ -273,6 +273,29 @@ class SharedTransactionTest extends OnEachServer {
 
     offer(target, write("a", 1, 0), write("b", 2, 0), write("c", 3, 0));
 
-    assertThat(server.query("SELECT n FROM sizes")).containsExactly("3");
+    assertThat(server.query("SELECT n FROM sizes")).containsExactly("1", "1", "1");
+  }
+
+  /** A function that is stable would not see the earlier rows of a statement. */
+  @Test
+  void aDefaultsFunctionSeesTheEarlierUpdates() {
+    server.execute(
+        "CREATE TABLE t (id text PRIMARY KEY, v int, place int)",
+        "CREATE FUNCTION next_place() RETURNS int STABLE LANGUAGE sql AS 'SELECT count(*)::int + 1 FROM t'",
+        "ALTER TABLE t ALTER place SET DEFAULT next_place()");
+
+    Target target = connect("{independent_entities: true, " + MAPPED.substring(1));
+    offer(target, write("a", 1, 0), write("b", 2, 0), write("c", 3, 0));
+
+    assertThat(server.query("SELECT place FROM t ORDER BY id")).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void updatesThatRunNoCodeShareAStatement() {
+    server.execute("CREATE TABLE t (id text PRIMARY KEY, v int, n serial)");
+
+    offer(connect(MAPPED), write("a", 1, 0), write("b", 2, 0), write("c", 3, 0));
+
+    assertThat(server.query("SELECT count(DISTINCT cmin::text) FROM t")).containsExactly("1");
   }
 }
