@@ -101,8 +101,13 @@ public interface Dialect {
     return List.of();
   }
 
-  /** Queues a department's statement once for each list of arguments, in order. */
-  void runEach(Connection connection, String sql, List<List<JsonNode>> runs) throws SQLException;
+  /**
+   * Queues a department's statement.
+   *
+   * @param met is told how many rows it has found to write, if the server says so
+   */
+  void run(Connection connection, String sql, List<JsonNode> arguments, Step.CountCheck met)
+      throws SQLException;
 
   /** The statement that makes the {@link HistoryTable}, if it is missing. */
   String defineHistory();

@@ -239,6 +239,21 @@ public final class LockedTokens {
     some.forEach(write -> advanced.put(write.getEntity(), new Entry(write.getToken(), null)));
   }
 
+  /** Whether each of the two tables has the very tokens that this transaction has put there. */
+  public boolean areAsAdvanced(Connection connection) throws SQLException {
+    return has(connection, fence, advancedInFence)
+        && (givenUp == null || has(connection, givenUp, advancedInGivenUp));
+  }
+
+  private static boolean has(Connection connection, FenceTable table, Map<String, Entry> advanced)
+      throws SQLException {
+    List<String> sought = advanced.keySet().stream().sorted().toList();
+    Map<String, Entry> found =
+        table.entries(connection, sought, Detail.NONE, /* locking= */ true).get();
+    return advanced.entrySet().stream()
+        .allMatch(it -> found.getOrDefault(it.getKey(), NONE).token() == it.getValue().token());
+  }
+
   /** After a failure: whether a row that was missing is there now. */
   public boolean lostRace(Connection connection) throws SQLException {
     return hasAppeared(connection, fence, entities, inFence)

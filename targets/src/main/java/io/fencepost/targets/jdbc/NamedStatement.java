@@ -123,6 +123,10 @@ public record NamedStatement(
                     .repeat(found.group().length()));
   }
 
+  boolean isUpdate(Dialect dialect) {
+    return outline(dialect, sql).stripLeading().regionMatches(true, 0, "UPDATE", 0, 6);
+  }
+
   static boolean isField(String parameter) {
     return parameter.startsWith(FIELD);
   }

@@ -108,6 +108,10 @@ public final class OwnReads {
     return ReadScope.of(own, List.of(), given, missing);
   }
 
+  public boolean names(String field) {
+    return own.getRead().contains("'" + field + "'");
+  }
+
   /** Whether {@code read} takes that field out, as in {@code to_jsonb(p) - 'seen'}. */
   public boolean subtracts(String field) {
     return Pattern.compile("-\\s*" + Pattern.quote("'" + field + "'"))

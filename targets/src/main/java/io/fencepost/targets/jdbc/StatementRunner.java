@@ -5,6 +5,7 @@ import io.fencepost.protocol.Finding;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.mariadb.Enumeration;
 import io.fencepost.targets.jdbc.mariadb.Positions;
+import io.fencepost.targets.jdbc.session.Step;
 import io.fencepost.targets.jdbc.session.Transactions;
 import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
@@ -24,7 +25,11 @@ final class StatementRunner {
   private static final String TAKEN_FOR_INTEGER =
       "The server takes :%1$s for a whole number, by what stands beside it, so an update with a fraction there is rejected. Write :%1$s::int if it is always whole. Otherwise write :%1$s::numeric, and see that no column rounds the result.";
 
-  record Run(NamedStatement statement, List<JsonNode> arguments) {}
+  record Run(NamedStatement statement, List<JsonNode> arguments, Step.CountCheck met) {
+    Run(NamedStatement statement, List<JsonNode> arguments) {
+      this(statement, arguments, any -> {});
+    }
+  }
 
   /** What one transaction's arguments were judged by. */
   private record Judged(Map<Positions, List<Enumeration>> by) {}
@@ -38,27 +43,16 @@ final class StatementRunner {
 
   /** Queues them in order. */
   void run(Connection connection, List<Run> all) throws SQLException {
-    if (all.isEmpty()) {
-      return;
-    }
-    NamedStatement current = all.get(0).statement();
-    List<List<JsonNode>> runs = new ArrayList<>();
     Map<Positions, List<Enumeration>> judgedBy = judged(connection).by();
     for (Run each : all) {
       NamedStatement needed = each.statement();
-      if (!needed.equals(current)) {
-        dialect.runEach(connection, current.sql(), runs);
-        runs = new ArrayList<>();
-        current = needed;
-      }
       List<JsonNode> arguments = each.arguments();
       Positions guard = positions.computeIfAbsent(needed, it -> new Positions(dialect, it));
       judgedBy.putIfAbsent(guard, guard.known(connection));
       requirePlainNumbers(connection, guard, needed.uncastNumberAmong(arguments));
       guard.requireNoneAmong(connection, arguments);
-      runs.add(guard.withPlainBits(arguments));
+      dialect.run(connection, needed.sql(), guard.withPlainBits(arguments), each.met());
     }
-    dialect.runEach(connection, current.sql(), runs);
   }
 
   /** Before a transaction that has {@link #run} anything commits. */

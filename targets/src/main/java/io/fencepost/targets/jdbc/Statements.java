@@ -11,6 +11,7 @@ import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.OwnStatements;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Findings;
+import io.fencepost.targets.jdbc.delivery.Arrivals;
 import io.fencepost.targets.jdbc.delivery.ReadGuard;
 import io.fencepost.targets.jdbc.delivery.RowVerdict;
 import io.fencepost.targets.jdbc.session.Step;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class Statements implements WriteStrategy {
   private static final String UNREADABLE =
       "Its tokens can be read back. To import or verify its parts, add the statements read and keys.";
+  private static final String NEEDS_A_WORD =
+      "Its statements have no read, so an update could overwrite someone else's change unseen, and none is delivered. Add read and keys to them, with `fencepost database set`. If nobody else changes what they write, or they only add rows, add \"unguarded\": true instead.";
   private static final String UNGUARDED =
       "It is unguarded, so updates overwrite changes from outside. After a restore of the cluster, a row that lacks fields of its part is adopted only if the read statement itself names each field that it gives.";
   private static final String WITHHOLDS =
@@ -53,6 +56,9 @@ final class Statements implements WriteStrategy {
   private final @Nullable OwnReads reads;
   private final boolean isGuarded;
 
+  /** Those of the statements that do nothing where they find no row. */
+  private final List<NamedStatement> updates;
+
   private final boolean hasTyingFields;
 
   Statements(Dialect dialect, String fenceName, OwnStatements own, boolean hasTyingFields) {
@@ -66,11 +72,23 @@ final class Statements implements WriteStrategy {
     restore = own.getRestore().isBlank() ? null : NamedStatement.parse(dialect, own.getRestore());
     reads = own.getRead().isBlank() ? null : new OwnReads(dialect, own);
     isGuarded = !own.getUnguarded();
+    updates = Stream.of(write, restore).filter(it -> it != null && it.isUpdate(dialect)).toList();
   }
 
   @Override
   public FenceTable fence() {
     return fence;
+  }
+
+  @Override
+  public void requireUsable() throws SQLException {
+    if (lacksGuard()) {
+      throw new SQLException(NEEDS_A_WORD);
+    }
+  }
+
+  private boolean lacksGuard() {
+    return reads == null && isGuarded;
   }
 
   @Override
@@ -119,9 +137,12 @@ final class Statements implements WriteStrategy {
       throws SQLException {
     Optional<WrittenParts.Notes> notes =
         keepsNotes() ? written.begin(connection, writes) : Optional.empty();
+    Arrivals arrivals = new Arrivals(reads);
     // The guard reads first, so that it also notices a change after any of the other reads.
     ReadGuard guard =
-        reads != null && isGuarded ? new ReadGuard(connection, reads, notes, tokens, writes) : null;
+        reads != null && isGuarded
+            ? new ReadGuard(connection, reads, arrivals, notes, tokens, writes)
+            : null;
     List<String> firsts =
         writes.stream()
             .filter(it -> it.getFirst() && tokens.of(it.getEntity()) == 0)
@@ -198,11 +219,23 @@ final class Statements implements WriteStrategy {
           }
           notes.ifPresent(it -> it.add(each));
           NamedStatement needed = statementFor(each);
-          runs.add(new StatementRunner.Run(needed, needed.arguments(each)));
+          boolean mustMeetRow =
+              guard == null
+                  && updates.contains(needed)
+                  && !each.getValue().isEmpty()
+                  && (!each.getAlsoRestores() || needed.equals(restore));
+          runs.add(
+              new StatementRunner.Run(
+                  needed, needed.arguments(each), mustMeetRow ? arrivals::noteRowsMet : any -> {}));
         }
         runner.run(connection, runs);
         if (guard != null) {
           guard.readBack(withData);
+        } else if (reads != null) {
+          for (Write each : withData) {
+            reads.queue(
+                connection, List.of(each.getEntity()), (any, row) -> arrivals.judge(each, row));
+          }
         }
       }
 
@@ -223,6 +256,7 @@ final class Statements implements WriteStrategy {
       /** Its notes have a form of their own. */
       @Override
       public SortedMap<String, Applied> finish(List<Write> passed) throws SQLException {
+        arrivals.requireAll(connection);
         if (notes.isPresent()) {
           notes.get().store(passed);
         }
@@ -298,7 +332,10 @@ final class Statements implements WriteStrategy {
     }
     findings.addAll(
         reads == null
-            ? List.of(Findings.good("reading", UNREADABLE))
+            ? List.of(
+                lacksGuard()
+                    ? Findings.problem("reading", NEEDS_A_WORD)
+                    : Findings.good("reading", UNREADABLE))
             : new OwnReadsCheck(dialect, reads).run(connection));
     if (reads != null && !isGuarded) {
       findings.add(Findings.warning("reading", UNGUARDED));

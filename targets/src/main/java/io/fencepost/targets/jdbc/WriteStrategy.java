@@ -16,6 +16,9 @@ import java.util.Optional;
 public interface WriteStrategy {
   FenceTable fence();
 
+  /** Fails if its options allow no delivery. The updates are then kept, as in an outage. */
+  default void requireUsable() throws SQLException {}
+
   /** Statements that make Fencepost's own tables, if they are missing. The last makes the fence. */
   default List<String> definition() {
     return fence().definition();

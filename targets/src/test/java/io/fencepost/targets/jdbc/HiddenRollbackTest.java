@@ -5,6 +5,7 @@ import static io.fencepost.targets.jdbc.EventStatementsTest.charge;
 import static io.fencepost.targets.jdbc.EventStatementsTest.withPart;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,30 @@ class HiddenRollbackTest extends OnEachServer {
         .containsOnly(APPLIED);
     assertThat(server.query("SELECT cents FROM charges ORDER BY cents"))
         .containsExactly("1", "2", "4");
+  }
+
+  /** The ready-made table has an event's token in another table than a part's. */
+  @ParameterizedTest
+  @CsvSource({"true, 1", "true, 2", "false, 1", "false, 2"})
+  void aLaterPartHidesNoRollback(boolean isOwn, int cents) {
+    Target target =
+        charging(
+            isOwn, "IF n = " + cents + " THEN IF nextval(runs) = 1 THEN ROLLBACK; END IF; END IF");
+    offer(target, withPart("a", 1, 0, "1"), withPart("b", 1, 0, "1"));
+
+    assertThat(
+            verdicts(
+                target,
+                onlyEvents(withPart("a", 2, 1, "", charge(1))),
+                onlyEvents(withPart("b", 3, 1, "", charge(2))),
+                withPart("a", 4, 2, "4"),
+                withPart("b", 5, 3, "5")))
+        .containsOnly(APPLIED);
+    assertThat(server.query("SELECT cents FROM charges ORDER BY cents")).containsExactly("1", "2");
+  }
+
+  private static Write onlyEvents(Write write) {
+    return write.toBuilder().setKind(Write.Kind.TOKEN_ONLY).build();
   }
 
   @Test

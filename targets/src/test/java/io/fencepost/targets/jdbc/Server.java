@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
@@ -112,12 +113,13 @@ public enum Server {
     return Targets.connect(database(url, options));
   }
 
+  /** The tests' statements are unguarded wherever they have no read. */
   static Database database(String url, String options) {
-    return Database.newBuilder()
-        .setName("test")
-        .setAddress(url)
-        .setJdbc(DatabaseSpec.options(options))
-        .build();
+    JdbcOptions.Builder jdbc = DatabaseSpec.options(options).toBuilder();
+    if (jdbc.hasStatements() && jdbc.getStatements().getRead().isBlank()) {
+      jdbc.getStatementsBuilder().setUnguarded(true);
+    }
+    return Database.newBuilder().setName("test").setAddress(url).setJdbc(jdbc).build();
   }
 
   public Dialect dialect(String url) {

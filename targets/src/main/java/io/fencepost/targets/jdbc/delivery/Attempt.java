@@ -31,7 +31,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -232,7 +231,7 @@ final class Attempt {
       anticipateCommit(connection, rows);
       if (!atomicity.hasEndedUnseen(connection)) {
         rows.requireNoneChangedMeanwhile();
-      } else if (!showsNoRollback(connection, advanced)) {
+      } else if (!showsNoRollback(connection)) {
         throw new SQLException(
             "The transaction was rolled back, as in a deadlock, and a handler hid that.", "40001");
       }
@@ -267,17 +266,16 @@ final class Attempt {
 
   /**
    * A procedure's own COMMIT ends the transaction too, and what has followed that must not be
-   * dropped. The tokens tell the two apart, if the first was advanced before any procedure ran.
+   * dropped. The tokens tell the two apart, if each was advanced before its update's code ran. A
+   * token is only ever advanced from the one before it in the same table, so none hides a loss.
    */
-  private boolean showsNoRollback(Connection connection, Map<String, Long> advanced)
-      throws SQLException {
-    Write first = begun.get(0);
-    return first.getToken() > tokenBefore(first)
-        && !(tokens.areWithValues() && Succession.isDeletion(first))
-        && strategy
-            .read(connection, List.copyOf(advanced.keySet()), /* withValues= */ false)
-            .stream()
-            .allMatch(row -> Objects.equals(row.getToken(), advanced.get(row.getEntity())));
+  private boolean showsNoRollback(Connection connection) throws SQLException {
+    return begun.stream().allMatch(this::hasTokenBeforeCode) && tokens.areAsAdvanced(connection);
+  }
+
+  private boolean hasTokenBeforeCode(Write write) {
+    return write.getToken() > tokenBefore(write)
+        && !(tokens.areWithValues() && Succession.deletesAfterEvents(write));
   }
 
   /** A table that keeps its history must not see two updates of one row in one transaction. */

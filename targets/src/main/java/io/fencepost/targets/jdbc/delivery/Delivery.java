@@ -217,6 +217,7 @@ public final class Delivery {
 
   /** Run again after a failure, it goes on from the transaction that failed. */
   public List<Answer> run(Connection connection) throws SQLException {
+    shared.strategy().requireUsable();
     requireLastApplied(connection);
     if (ties == null) {
       ties = shared.ties().forBatch(connection, batch.size());

@@ -47,6 +47,7 @@ public final class ReadGuard {
 
   private final Connection connection;
   private final OwnReads reads;
+  private final Arrivals arrivals;
   private final Optional<WrittenParts.Notes> notes;
   private final Map<String, Refusal> refusals = new HashMap<>();
 
@@ -64,12 +65,14 @@ public final class ReadGuard {
   public ReadGuard(
       Connection connection,
       OwnReads reads,
+      Arrivals arrivals,
       Optional<WrittenParts.Notes> notes,
       LockedTokens tokens,
       List<Write> writes)
       throws SQLException {
     this.connection = connection;
     this.reads = reads;
+    this.arrivals = arrivals;
     this.notes = notes;
     Map<String, Due> due = new LinkedHashMap<>();
     for (List<Write> chain : writes.stream().collect(groupingBy(Write::getEntity)).values()) {
@@ -121,7 +124,11 @@ public final class ReadGuard {
     reads.queue(
         connection,
         Lists.transform(written, Write::getEntity),
-        (entity, row) -> note(requireNonNull(byEntity.get(entity)), row));
+        (entity, row) -> {
+          Write write = requireNonNull(byEntity.get(entity));
+          arrivals.judge(write, row);
+          note(write, row);
+        });
   }
 
   /** Deferred triggers belong to the write that has set them off. */
@@ -197,6 +204,7 @@ public final class ReadGuard {
     String hash = ReadBack.hashOf(row);
     judged.put(write.getEntity(), hash);
     lastSeen.put(write.getEntity(), hash);
+    arrivals.noteBefore(write.getEntity(), due.parts(), row);
     if (isAnothers(due, row)) {
       String why =
           row.isEmpty()
@@ -213,7 +221,10 @@ public final class ReadGuard {
       return false;
     }
     String wanted = PartDigest.of(due.write().getValue());
-    witnesses.add(wanted);
+    // A deletion's events need the row, although the deletion itself does not.
+    if (!Succession.deletesAfterEvents(due.write())) {
+      witnesses.add(wanted);
+    }
     if (readBack == null) {
       return !PartDigest.explain(witnesses, row);
     }

@@ -135,7 +135,7 @@ public final class RowVerdict {
       throws SQLException {
     RowDigest noted = applied == null ? null : applied.row();
     Write next = following.stream().dropWhile(LockedTokens::isGivenUp).findFirst().orElse(null);
-    if (next != null && hasOnlyEvents(next) && lacksPartOf(next, row, applied)) {
+    if (next != null && beginsWithEvents(next) && lacksPartOf(next, row, applied)) {
       expected = noted;
       refused = next.getToken();
       why = LACKS_PART;
@@ -263,8 +263,10 @@ public final class RowVerdict {
         .anyMatch(place -> found.valueAt(place) == 0 || events.getRowMayBeOlder());
   }
 
-  private static boolean hasOnlyEvents(Write write) {
-    return write.getKind() == Write.Kind.TOKEN_ONLY && write.getEventsCount() > 0;
+  /** No part is written before such events, so they run on the row that was found. */
+  static boolean beginsWithEvents(Write write) {
+    return write.getEventsCount() > 0
+        && (write.getKind() == Write.Kind.TOKEN_ONLY || Succession.isDeletion(write));
   }
 
   private static boolean isUpdate(Write write) {

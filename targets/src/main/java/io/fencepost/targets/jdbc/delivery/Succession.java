@@ -268,6 +268,10 @@ final class Succession {
     return write.getValue().isEmpty() && write.getKind() != Write.Kind.TOKEN_ONLY;
   }
 
+  static boolean deletesAfterEvents(Write write) {
+    return isDeletion(write) && write.getEventsCount() > 0;
+  }
+
   private List<Write> passedAmong(List<Write> writes) {
     return writes.stream().filter(it -> !refused.contains(it)).toList();
   }

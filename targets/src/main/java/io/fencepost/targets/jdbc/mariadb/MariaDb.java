@@ -247,37 +247,41 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   }
 
   @Override
-  public void runEach(Connection connection, String sql, List<List<JsonNode>> runs)
+  public void run(Connection connection, String sql, List<JsonNode> run, Step.CountCheck met)
       throws SQLException {
-    if (runs.isEmpty()) {
-      return;
-    }
     MariaDbLiterals forms =
         Transactions.of(connection).once(sql, MariaDbLiterals.class, () -> vetted(connection, sql));
     Supplier<List<Boolean>> storedWhole =
         Suppliers.memoize(
             () -> new Destinations(sql, NamedStatement.outline(this, sql)).storedWhole());
 
-    for (List<JsonNode> run : runs) {
-      List<@Nullable Object> arguments = new ArrayList<>();
-      for (JsonNode value : run) {
-        boolean keepsSpelling = isNoPlainDecimal(value) && storedWhole.get().get(arguments.size());
-        boolean asNumber = isBeyondLong(value) && !keepsSpelling;
-        arguments.add(asNumber ? numberOf(value) : bound(value));
-      }
-      String sent = forms.sqlFor(run);
-      Step step =
-          Step.of(sent, arguments).asDepartments().failingAs(it -> withoutSplicedData(sql, it));
-      if (Lean.of(connection).isOn()) {
-        Sql.queue(connection, MariaDbWarnings.expectingNone(connection, step));
-      } else {
-        Sql.queue(connection, step);
-        Sql.queue(connection, MariaDbWarnings.REQUIRE_WHOLE_EFFECT);
-      }
-      if (sent.contains(MariaDbWarnings.WITHOUT_NOTES)) {
-        Sql.queue(connection, MariaDbWarnings.TAKE_NOTES_AGAIN);
-      }
+    List<@Nullable Object> arguments = new ArrayList<>();
+    for (JsonNode value : run) {
+      boolean keepsSpelling = isNoPlainDecimal(value) && storedWhole.get().get(arguments.size());
+      boolean asNumber = isBeyondLong(value) && !keepsSpelling;
+      arguments.add(asNumber ? numberOf(value) : bound(value));
     }
+    String sent = forms.sqlFor(run);
+    Step step =
+        Step.of(sent, arguments)
+            .asDepartments()
+            .counting(countsOnlyChanges(connection) ? any -> {} : met)
+            .failingAs(it -> withoutSplicedData(sql, it));
+    if (Lean.of(connection).isOn()) {
+      Sql.queue(connection, MariaDbWarnings.expectingNone(connection, step));
+    } else {
+      Sql.queue(connection, step);
+      Sql.queue(connection, MariaDbWarnings.REQUIRE_WHOLE_EFFECT);
+    }
+    if (sent.contains(MariaDbWarnings.WITHOUT_NOTES)) {
+      Sql.queue(connection, MariaDbWarnings.TAKE_NOTES_AGAIN);
+    }
+  }
+
+  /** If the URL says so, a row that is right already passes for one that is not there. */
+  private static boolean countsOnlyChanges(Connection connection) {
+    var driver = (org.mariadb.jdbc.Connection) Transactions.of(connection).session().connection();
+    return driver.getContext().getConf().useAffectedRows();
   }
 
   /** A department's statement as it is sent. */

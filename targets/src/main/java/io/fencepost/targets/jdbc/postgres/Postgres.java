@@ -204,25 +204,23 @@ public record Postgres(String url, String code) implements Dialect {
    * them, in a way that makes it compute every column.
    */
   @Override
-  public void runEach(Connection connection, String sql, List<List<JsonNode>> runs)
+  public void run(Connection connection, String sql, List<JsonNode> arguments, Step.CountCheck met)
       throws SQLException {
     PostgresNumbers statement =
         ((PostgresSession) Transactions.of(connection).session())
             .statements()
             .computeIfAbsent(sql, it -> new PostgresNumbers(this, withoutRows(it)));
     PolicyDoubt doubt = PolicyDoubt.of(connection);
-    for (List<JsonNode> arguments : runs) {
-      List<Untyped> parameters = new ArrayList<>();
-      for (JsonNode argument : arguments) {
-        parameters.add(new Untyped(requireStorable(Fields.text(argument))));
-      }
-      Step step = Step.of(statement.sqlFor(connection, arguments), parameters).asDepartments();
-      Sql.queue(
-          connection,
-          step.sql().startsWith(COUNT)
-              ? step.eachRow(count -> doubt.noteRowsMet(count.getLong(1)))
-              : step.counting(doubt::noteRowsMet));
+    List<Untyped> parameters = new ArrayList<>();
+    for (JsonNode argument : arguments) {
+      parameters.add(new Untyped(requireStorable(Fields.text(argument))));
     }
+    Step step = Step.of(statement.sqlFor(connection, arguments), parameters).asDepartments();
+    Sql.queue(
+        connection,
+        step.sql().startsWith(COUNT)
+            ? step.eachRow(count -> doubt.noteRowsMet(count.getLong(1)))
+            : step.counting(doubt::noteRowsMet).counting(met));
   }
 
   @Override
