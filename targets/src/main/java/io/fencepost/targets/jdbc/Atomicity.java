@@ -15,6 +15,9 @@ public interface Atomicity {
   String HALF_DONE =
       "Its transaction failed after writing a table without transactions, so it may have taken effect. Make every table that it writes InnoDB, temporary ones too. Then give it up if its effect is there, and otherwise retry it.";
 
+  String SWALLOWED =
+      "An error may have been swallowed in %s, by a handler that takes any, so the update is not committed. Let the handler name its errors or raise them again, or vouch for it in the option trusted_code.";
+
   /** That under which a department's statements, and its triggers, are as safe as on their own. */
   default Session.Isolation isolationFor(Connection connection, List<String> departments)
       throws SQLException {
@@ -36,7 +39,12 @@ public interface Atomicity {
   default void interrupted(List<Write> writes) {}
 
   /** Before any of the department's code writes. */
-  default void markTransaction(Connection connection) {}
+  default void markTransaction(Connection connection) throws SQLException {}
+
+  /**
+   * Once that code is done. Fails as in a deadlock if a handler of every error may have had one.
+   */
+  default void requireNoneSwallowed(Connection connection) throws SQLException {}
 
   /** Whether the transaction that was marked has ended without an error, and another has begun. */
   default boolean hasEndedUnseen(Connection connection) throws SQLException {

@@ -255,6 +255,9 @@ final class Attempt {
     if (watch.isPresent()) {
       watch.get().requireNoDoubt();
     }
+    if (!passed.isEmpty()) {
+      atomicity.requireNoneSwallowed(connection);
+    }
     inDoubt = !passed.isEmpty();
     repeatGuard.unanswered().committing(begun);
     strategy.fence().commit(connection);

@@ -71,12 +71,14 @@ final class MariaDbAtomicity implements Atomicity {
   private final List<String> statements;
   private final List<String> trusted;
   private final MariaDbIsolation isolation;
+  private final MariaDbHandlers handlers;
   private final CachedCheck bill = new CachedCheck();
 
   MariaDbAtomicity(List<String> statements, List<String> trusted) {
     this.trusted = trusted;
     this.statements = statements;
     isolation = new MariaDbIsolation(statements);
+    handlers = new MariaDbHandlers(trusted);
   }
 
   @Override
@@ -118,8 +120,14 @@ final class MariaDbAtomicity implements Atomicity {
   }
 
   @Override
-  public void markTransaction(Connection connection) {
+  public void markTransaction(Connection connection) throws SQLException {
     Sql.queue(connection, Step.of(MARK));
+    handlers.watch(connection);
+  }
+
+  @Override
+  public void requireNoneSwallowed(Connection connection) throws SQLException {
+    handlers.requireNoneSwallowed(connection);
   }
 
   /** A deadlock rolls the whole transaction back, and a handler can swallow its error. */
@@ -205,6 +213,7 @@ final class MariaDbAtomicity implements Atomicity {
     boolean mayNameAny = own.stream().anyMatch(MariaDbAtomicity::isOpaque);
     MariaDbCuts.requireNoneUnseen(
         connection, mayNameAny ? programs : writers.subList(own.size(), writers.size()), trusted);
+    handlers.learn(writers);
     return Optional.empty();
   }
 

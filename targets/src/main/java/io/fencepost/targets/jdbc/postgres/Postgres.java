@@ -189,7 +189,7 @@ public record Postgres(String url, String code) implements Dialect {
 
   @Override
   public Atomicity atomicity(List<String> statements, List<String> trusted) {
-    return new PostgresAtomicity();
+    return new PostgresAtomicity(trusted);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.fencepost.targets.jdbc.Atomicity;
 import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 
 /** A transaction holds a lock on every table that it has written, by whatever means. */
 public final class PostgresAtomicity implements Atomicity {
@@ -39,6 +40,22 @@ public final class PostgresAtomicity implements Atomicity {
    */
   private static final String END_OF_WRITING =
       RUN_DEFERRED + "SET TRANSACTION READ ONLY; " + KEEP_SYNC_ON;
+
+  private final PostgresHandlers handlers;
+
+  PostgresAtomicity(List<String> trusted) {
+    handlers = new PostgresHandlers(trusted);
+  }
+
+  @Override
+  public void markTransaction(Connection connection) throws SQLException {
+    handlers.watch(connection);
+  }
+
+  @Override
+  public void requireNoneSwallowed(Connection connection) throws SQLException {
+    handlers.requireNoneSwallowed(connection);
+  }
 
   @Override
   public void requireBeforeCommit(Connection connection) throws SQLException {

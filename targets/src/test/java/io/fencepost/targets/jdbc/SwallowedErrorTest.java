@@ -1,0 +1,105 @@
+package io.fencepost.targets.jdbc;
+
+import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.targets.TargetConformance.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencepost.protocol.Answer;
+import io.fencepost.targets.Target;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A handler that takes any error may hide one that takes no time, and leaves no other trace. */
+@ParameterizedClass
+@EnumSource(Server.class)
+class SwallowedErrorTest extends OnEachServer {
+  private static final String OWN =
+      "independent_entities: true, statements: {write: 'CALL charge(:entity)'}";
+
+  SwallowedErrorTest(Server server) {
+    super(server);
+  }
+
+  @BeforeEach
+  void createTables() {
+    server.execute("CREATE TABLE charges (id varchar(9) PRIMARY KEY)", "CREATE SEQUENCE runs");
+  }
+
+  /** A sequence outlasts the rollback, so the error comes only once. */
+  @Test
+  void anErrorThatPassesIsOutlasted() {
+    createCharge(
+        "IF nextval(%s) = 2 THEN %s; END IF;"
+            .formatted(
+                server.either("'runs'", "runs"),
+                server.either("RAISE deadlock_detected", "SIGNAL SQLSTATE '45000'")),
+        server.either("OTHERS", "SQLEXCEPTION"));
+
+    assertThat(
+            verdicts(
+                connect("{" + OWN + "}"), write("a", 1, 0), write("b", 2, 0), write("c", 3, 0)))
+        .containsOnly(APPLIED);
+    assertThat(server.query("SELECT id FROM charges ORDER BY id")).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void oneThatLastsHoldsItsUpdateUntilSomeoneVouches() {
+    createCharge("", server.either("OTHERS", "SQLEXCEPTION"));
+    server.execute("INSERT INTO charges VALUES ('b')");
+
+    List<Answer> answers = offer(connect("{" + OWN + "}"), write("a", 1, 0), write("b", 2, 0));
+
+    assertThat(answers.get(0).getVerdict()).isEqualTo(APPLIED);
+    assertThat(answers.get(1).getVerdict()).isNotEqualTo(APPLIED);
+    assertThat(answers.get(1).getMessage()).contains("swallowed in charge", "trusted_code");
+    assertThat(verdicts(connect("{trusted_code: [charge], " + OWN + "}"), write("b", 2, 0)))
+        .containsExactly(APPLIED);
+  }
+
+  @Test
+  void aHandlerThatNamesItsErrorNeedsNoWord() {
+    createCharge("", server.either("unique_violation", "1062"));
+    server.execute(
+        "INSERT INTO charges VALUES ('b')",
+        procedure("unused", "", server.either("OTHERS", "SQLEXCEPTION")));
+
+    assertThat(verdicts(connect("{" + OWN + "}"), write("a", 1, 0), write("b", 2, 0)))
+        .containsOnly(APPLIED);
+  }
+
+  @Test
+  void noErrorIsSwallowedBehindATrigger() {
+    createCharge("", server.either("OTHERS", "SQLEXCEPTION"));
+    server.execute("CREATE TABLE t (id varchar(9))", "INSERT INTO charges VALUES ('b')");
+    addTrigger("t", "CALL charge(NEW.id)");
+    Target target =
+        connect(
+            "{independent_entities: true, statements: {write: 'INSERT INTO t VALUES (:entity)'}}");
+
+    String words;
+    try {
+      words = offer(target, write("b", 1, 0)).get(0).getMessage();
+    } catch (CompletionException refused) {
+      words = refused.getMessage();
+    }
+
+    assertThat(words).contains("charge", "trusted_code");
+    assertThat(server.query("SELECT id FROM t")).isEmpty();
+  }
+
+  private void createCharge(String first, String handled) {
+    server.execute(procedure("charge", first, handled));
+  }
+
+  private String procedure(String name, String first, String handled) {
+    return server
+        .either(
+            "CREATE PROCEDURE %1$s(who text) LANGUAGE plpgsql AS $$ BEGIN %2$s INSERT INTO charges VALUES (who); EXCEPTION WHEN %3$s THEN NULL; END $$",
+            "CREATE PROCEDURE %1$s(who text) BEGIN DECLARE EXIT HANDLER FOR %3$s BEGIN END; %2$s INSERT INTO charges VALUES (who); END")
+        .formatted(name, first, handled);
+  }
+}
