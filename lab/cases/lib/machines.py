@@ -124,7 +124,7 @@ class Site:
         subprocess.Popen([f"{POSTGRES}/postgres", "-D", f"{WORK}/pg", "-h", BILLING, "-k", "", "-c", "dynamic_shared_memory_type=mmap"], user="postgres", cwd="/", **quiet)
         eventually("PostgreSQL starts", lambda: sql("create table charges (entity text, n bigint); select count(*) from charges") == "0", 60)
         with open(f"{WORK}/billing.json", "w") as file:
-            json.dump({"user": "postgres", "statements": {"write": "insert into charges values (:entity, :value.n)"}}, file)
+            json.dump({"user": "postgres", "statements": {"write": "insert into charges values (:entity, :value.n)", "unguarded": True}}, file)
 
     def command(self, *args: str) -> str:
         return sh(*java("256m"), "io.fencepost.cli.Main", *args, env={**os.environ, "FENCEPOST_ENDPOINTS": self.endpoints})

@@ -26,7 +26,7 @@ OPTIONS = {
             "fields": {"n": "count", "signed": "/by"},
         }
     },
-    "statements": {"statements": {"write": CALL, "delete": DELETE, "restore": CALL}},
+    "statements": {"statements": {"write": CALL, "delete": DELETE, "restore": CALL, "unguarded": True}},
 }
 
 

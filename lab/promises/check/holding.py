@@ -59,7 +59,7 @@ class Holding(FailOvers):
     def handled_lock(self, name: str) -> Iterator[None]:
         self.server(name).create(name)
         self.sql(name, f"create table shelf(taken int); insert into shelf values (0);\n{HANDLERS[name]}")
-        self.order("database", "add", *self.describe(name, statements={"write": "CALL take(:entity)"}))
+        self.order("database", "add", *self.describe(name, statements={"write": "CALL take(:entity)", "unguarded": True}))
         self.declare("parking", name)
         session = self.transaction(name, "update shelf set taken = 0")
         self.save(f"handled/{name}", increment(name))
@@ -75,7 +75,7 @@ class Holding(FailOvers):
     def cutting_code(self, name: str) -> Iterator[None]:
         self.server(name).create(name)
         self.sql(name, "create procedure lax(e varchar(200), v longtext) sql security invoker insert ignore into audit(entity, value) values (e, v)")
-        options = {"statements": {"write": "CALL lax(:entity, :value)"}}
+        options = {"statements": {"write": "CALL lax(:entity, :value)", "unguarded": True}}
         self.order("database", "add", *self.describe(name, **options), "--force")
         self.save("lax", increment(name))
         yield

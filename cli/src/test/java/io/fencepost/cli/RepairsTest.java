@@ -282,7 +282,7 @@ class RepairsTest {
     add(
         name,
         """
-        "statements": {"write": "INSERT INTO %1$s (n) VALUES (:value.n)",
+        "statements": {"unguarded": true, "write": "INSERT INTO %1$s (n) VALUES (:value.n)",
                        "restore": "INSERT INTO %1$s_total VALUES (:value.n)"}
         """
             .formatted(name));

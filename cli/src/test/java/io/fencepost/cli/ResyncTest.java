@@ -164,7 +164,7 @@ class ResyncTest {
             folder.resolve("billing.json"),
             """
             {"fence_table": "billing_fence",
-             "statements": {"write": "INSERT INTO charges VALUES (:entity, :value)"}}
+             "statements": {"unguarded": true, "write": "INSERT INTO charges VALUES (:entity, :value)"}}
             """);
     run("add", "billing", postgres.url(), "--options=" + options).assertSucceeded();
     put("billing", patients(3), "1");
@@ -182,7 +182,7 @@ class ResyncTest {
         "accounts",
         """
         {"fence_table": "accounts_fence",
-         "statements": {"write": "SELECT CAST(:entity AS text)", "restore": "SELECT CAST(:entity AS text)",
+         "statements": {"unguarded": true, "write": "SELECT CAST(:entity AS text)", "restore": "SELECT CAST(:entity AS text)",
                         "delete": "INSERT INTO closed VALUES (:entity)"}}
         """);
     List<String> entities = patients(2);
@@ -274,7 +274,7 @@ class ResyncTest {
         "visits",
         """
         {"fence_table": "visits_fence",
-         "statements": {"write": "SELECT CAST(:entity AS text)", "restore": "SELECT CAST(:entity AS text)",
+         "statements": {"unguarded": true, "write": "SELECT CAST(:entity AS text)", "restore": "SELECT CAST(:entity AS text)",
                         "delete": "INSERT INTO cancelled VALUES (:entity)"}}
         """);
     add(

@@ -65,7 +65,7 @@ class SynchronousStandbyTest extends OnEachServer {
   void aReloadAfterTheLastCheckLeavesTheSyncOn() throws SQLException {
     try (Connection delivery = server.process().connect()) {
       delivery.setAutoCommit(false);
-      new PostgresAtomicity().requireBeforeCommit(delivery);
+      new PostgresAtomicity(List.of()).requireBeforeCommit(delivery);
 
       server.executeAsAdmin(
           "ALTER SYSTEM SET synchronous_commit = off",

@@ -72,7 +72,7 @@ public final class DepartmentSchema {
   private static ObjectNode options(Kind kind, Writing writing, String table) {
     ObjectNode options = JsonNodeFactory.instance.objectNode();
     if (writing == Writing.PROCEDURE) {
-      options.putObject("statements").put("write", CALL);
+      options.putObject("statements").put("write", CALL).put("unguarded", true);
       return options;
     }
     ObjectNode fields =
