@@ -43,7 +43,7 @@ public final class PostgresAtomicity implements Atomicity {
 
   private final PostgresHandlers handlers;
 
-  PostgresAtomicity(List<String> trusted) {
+  public PostgresAtomicity(List<String> trusted) {
     handlers = new PostgresHandlers(trusted);
   }
 
