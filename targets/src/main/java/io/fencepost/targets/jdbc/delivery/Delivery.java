@@ -147,6 +147,9 @@ public final class Delivery {
   /** The writes that have thrown an unchecked exception while they stood alone. */
   private final Set<Integer> threwOnce = new HashSet<>();
 
+  /** Likewise those that the server has refused. A handler may have reworded a deadlock so. */
+  private final Set<Integer> refusedOnce = new HashSet<>();
+
   private final SecondTries secondTries;
   private final Precedence precedence;
   private final Sieve sieve;
@@ -609,6 +612,8 @@ public final class Delivery {
             pieces.addFirst(piece);
           } else if (turns.getFirst().split() == Suspects.Split.NEVER) {
             abandonGroup(piece);
+          } else if (piece.size() == 1 && mayBeAccident(piece.get(0), failure)) {
+            pieces.addFirst(piece);
           } else if (piece.size() == 1) {
             refuse(connection, piece.get(0), attempt, failure);
           } else {
@@ -622,6 +627,10 @@ public final class Delivery {
       }
       throw another;
     }
+  }
+
+  private boolean mayBeAccident(int place, SQLException refusal) {
+    return !(refusal instanceof RejectedValue) && refusedOnce.add(place);
   }
 
   private FailureKind troubleOf(SQLException failure) {

@@ -51,6 +51,8 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
   private static final int SYNTAX = 1064;
   public static final int NO_SUCH_TABLE = 1146;
   private static final int TABLE_NEWER_THAN_SNAPSHOT = 1412;
+  private static final int ROW_NEWER_THAN_SNAPSHOT = 1020;
+  private static final int OUT_OF_SERIAL_NUMBERS = 167;
   static final int LOCK_WAIT_TIMEOUT = 1205;
   private static final int SIGNALLED = 1644;
 
@@ -378,8 +380,8 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
       case DUPLICATE_ENTRY -> FailureKind.DUPLICATE;
       case LOCK_WAIT_TIMEOUT -> FailureKind.LOCK_TIMEOUT;
       case NO_SUCH_TABLE -> FailureKind.MISSING_TABLE;
-      case TABLE_NEWER_THAN_SNAPSHOT -> FailureKind.CONFLICT;
-      case AMBIGUOUS_COLUMN -> FailureKind.OUTAGE;
+      case TABLE_NEWER_THAN_SNAPSHOT, ROW_NEWER_THAN_SNAPSHOT -> FailureKind.CONFLICT;
+      case AMBIGUOUS_COLUMN, OUT_OF_SERIAL_NUMBERS -> FailureKind.OUTAGE;
       default ->
           REJECTING_CLASSES.contains(stateClass) || REJECTING_CODES.contains(code)
               ? FailureKind.REJECTION

@@ -65,10 +65,11 @@ public record Postgres(String url, String code) implements Dialect {
       SET LOCAL lock_timeout = %s"""
           .formatted(LOCK_TIMEOUT_MILLIS);
 
-  /**
-   * The classes of error that are about the server, the session or the schema. The others are about
-   * the data, or were made up by a trigger.
-   */
+  /** The classes of error that are about the data, or that a routine raises over it. */
+  private static final Set<String> DATA_CLASSES =
+      Set.of("20", "21", "22", "23", "27", "2F", "44", "P0");
+
+  /** Those about the server, the session or the schema, whoever raises them. */
   private static final Set<String> OUTAGE_CLASSES =
       Set.of(
           "03", "0A", "0B", "0F", "0L", "0P", "0Z", "24", "25", "26", "28", "2B", "2D", "34", "38",
@@ -77,6 +78,11 @@ public record Postgres(String url, String code) implements Dialect {
   /** The server's source files that report a bad value as a syntax error or an internal one. */
   private static final Pattern READS_VALUES =
       Pattern.compile("(tsvector_parser|tsquery|hstore_io|ltree_io|ltxtquery_io)\\.c");
+
+  /** Those that report a limit which a value has passed. Other limits are the server's own. */
+  private static final Pattern MEASURES_VALUES =
+      Pattern.compile(
+          "(nbt|index|heap|hio|gin|gist|spg|hash|brin|array|json|ts|to_ts|varlena|varbit|stringinfo|oracle_compat|ltree|hstore|cube)\\w*\\.c");
 
   /** Connections, accounts, rights, locks and resources. Their errors name no value. */
   private static final Pattern ABOUT_THE_SERVER =
@@ -373,11 +379,22 @@ public record Postgres(String url, String code) implements Dialect {
       case "40001", "40P01" -> FailureKind.CONFLICT;
       case "55P03" -> FailureKind.LOCK_TIMEOUT;
       case "42P01" -> FailureKind.MISSING_TABLE;
+      case "2200H" -> FailureKind.OUTAGE; // A sequence has reached its end.
+      case "54000" ->
+          said != null && MEASURES_VALUES.matcher(Objects.toString(said.getFile())).matches()
+              ? FailureKind.REJECTION
+              : FailureKind.OUTAGE;
       default ->
-          said == null || OUTAGE_CLASSES.contains(state.substring(0, 2))
-              ? FailureKind.OUTAGE
-              : FailureKind.REJECTION;
+          said != null && isAboutData(state, said) ? FailureKind.REJECTION : FailureKind.OUTAGE;
     };
+  }
+
+  /** A department's code may also refuse with a class of its own. */
+  private static boolean isAboutData(String state, ServerErrorMessage said) {
+    String kind = state.substring(0, 2);
+    return DATA_CLASSES.contains(kind)
+        || state.equals("54001") // The value is nested too deeply.
+        || ("exec_stmt_raise".equals(said.getRoutine()) && !OUTAGE_CLASSES.contains(kind));
   }
 
   @Override
