@@ -90,7 +90,9 @@ final class ReconcileTest {
         "CREATE TABLE account (n int)",
         "INSERT INTO account VALUES (0)");
     Path options =
-        Files.writeString(folder.resolve("billing.json"), "{\"statements\": {\"unguarded\": true, " + statements + "}}");
+        Files.writeString(
+            folder.resolve("billing.json"),
+            "{\"statements\": {\"unguarded\": true, " + statements + "}}");
     run("database", "add", "billing", server.url(), "--options", options).assertSucceeded();
     charge(client, 1);
     eventually().until(() -> cluster.completeStatusOf("billing").pending() == 0);

@@ -137,7 +137,9 @@ final class TakeOverTest {
   }
 
   private Path options(String reads) throws IOException {
-    return Files.writeString(folder.resolve("pharmacy.json"), STATEMENTS.formatted(reads.isEmpty() ? ", \"unguarded\": true" : reads));
+    return Files.writeString(
+        folder.resolve("pharmacy.json"),
+        STATEMENTS.formatted(reads.isEmpty() ? ", \"unguarded\": true" : reads));
   }
 
   private CommandRun run(Object... arguments) throws IOException, InterruptedException {

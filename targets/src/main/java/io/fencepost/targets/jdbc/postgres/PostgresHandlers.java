@@ -6,10 +6,14 @@ import io.fencepost.targets.jdbc.session.Step;
 import io.fencepost.targets.jdbc.session.Transactions;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLWarning;
+import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Notices that a handler of every error has swallowed one. The server tells of each block that it
@@ -70,6 +74,15 @@ final class PostgresHandlers {
         throw new SQLException(Atomicity.SWALLOWED.formatted(suspects.get(0)), "40001");
       }
     }
+  }
+
+  /** Empty unless the notice says that a routine has rolled back a block. */
+  static Optional<String> placeIn(SQLWarning notice) {
+    ServerErrorMessage said =
+        notice instanceof PSQLWarning warning ? warning.getServerErrorMessage() : null;
+    return said != null && String.valueOf(said.getMessage()).startsWith("AbortSubTransaction")
+        ? Optional.ofNullable(said.getWhere()).flatMap(where -> where.lines().findFirst())
+        : Optional.empty();
   }
 
   /** The server words the place in its own language, around the routine's name. */

@@ -15,8 +15,10 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.BaseStatement;
@@ -62,6 +64,7 @@ final class PostgresPipelines {
   private final QueryExecutor executor;
 
   private final boolean mayKeep;
+  private final Set<String> placesOfHandledErrors = new HashSet<>();
   private final Map<String, Query> kept = new HashMap<>();
 
   PostgresPipelines(Connection made, boolean mayKeep) throws SQLException {
@@ -115,6 +118,11 @@ final class PostgresPipelines {
         kept.clear();
       }
     }
+  }
+
+  /** See {@link PostgresHandlers}, which empties it. */
+  Set<String> placesOfHandledErrors() {
+    return placesOfHandledErrors;
   }
 
   private boolean isKept(String sql) {
@@ -188,7 +196,7 @@ final class PostgresPipelines {
   }
 
   /** Each statement gives either rows or a count. After an error the server skips the rest. */
-  private static final class Answers extends ResultHandlerBase {
+  private final class Answers extends ResultHandlerBase {
     private final Pipeline pipeline;
     private final Map<Integer, Step> byLastStatement;
     private final BaseStatement owner;
@@ -229,6 +237,7 @@ final class PostgresPipelines {
      */
     @Override
     public void handleWarning(SQLWarning notice) {
+      PostgresHandlers.placeIn(notice).ifPresent(placesOfHandledErrors::add);
       if (notice instanceof PSQLWarning warning
           && "SyncRepWaitForLSN".equals(warning.getServerErrorMessage().getRoutine())) {
         pipeline.failed(

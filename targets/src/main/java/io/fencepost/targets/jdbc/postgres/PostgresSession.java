@@ -73,6 +73,10 @@ final class PostgresSession implements Session {
     return statements;
   }
 
+  Set<String> placesOfHandledErrors() {
+    return pipelines.placesOfHandledErrors();
+  }
+
   @Override
   public Isolation departmentsIsolation() {
     return settings.isolation();
