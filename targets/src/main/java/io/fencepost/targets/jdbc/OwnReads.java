@@ -108,6 +108,11 @@ public final class OwnReads {
     return ReadScope.of(own, List.of(), given, missing);
   }
 
+  /** False for a statement such as {@code SELECT NULL}, which says that parts do not matter. */
+  public boolean seeksEntity() {
+    return !read.parameters().isEmpty();
+  }
+
   public boolean names(String field) {
     return own.getRead().contains("'" + field + "'");
   }

@@ -30,9 +30,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class HiddenTimeOutTest extends OnEachServer {
   private static final int ACCOUNTS = 30;
   private static final String CALL =
-      "{independent_entities: true, statements: {write: 'CALL charge(:entity)'}}";
+      "{independent_entities: true, trusted_code: [charge], statements: {write: 'CALL charge(:entity)'}}";
   private static final String MAPPED =
-      "{independent_entities: true, columns: {table: inbox, key_column: id, fields: {n: ''}}}";
+      "{independent_entities: true, trusted_code: [charge], columns: {table: inbox, key_column: id, fields: {n: ''}}}";
 
   HiddenTimeOutTest(Server server) {
     super(server);

@@ -59,7 +59,7 @@ public final class Arrivals {
     String entity = write.getEntity();
     boolean isReadAgain = write.equals(lastJudged.put(entity, write));
     String before = faithful.remove(entity);
-    if (write.getValue().isEmpty()) {
+    if (write.getValue().isEmpty() || reads == null || !reads.seeksEntity()) {
       return;
     }
     if (row.isEmpty()) {
