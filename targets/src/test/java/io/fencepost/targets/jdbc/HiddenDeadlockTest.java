@@ -63,7 +63,8 @@ class HiddenDeadlockTest extends OnEachServer {
         "CREATE SEQUENCE swallowed",
         CHARGE.formatted(seconds));
     Target target =
-        connect("{independent_entities: true, trusted_code: [charge], statements: {write: 'CALL charge(:entity)'}}");
+        connect(
+            "{independent_entities: true, trusted_code: [charge], statements: {write: 'CALL charge(:entity)'}}");
     deliver(target, "1");
 
     try (Connection clerk = server.process().connectAsAdmin()) {

@@ -124,9 +124,7 @@ class OnceTest extends OnEachServer {
 
   @Test
   void theFenceOfOwnStatementsTellsHowOldARowIsFromAGiveUpUntilTheNextPart() {
-    String reads =
-        "read: 'SELECT mg FROM doses WHERE id = :entity', keys: 'SELECT id FROM doses WHERE id > :after ORDER BY id LIMIT :limit', write:";
-    Target target = connect(OWN.replace("write:", reads));
+    Target target = withRead();
     offer(target, write("a", 1, 0), write("b", 1, 0));
     offer(target, givenUp("a", 2, 1), givenUp("b", 2, 1), givenUp("never", 2, 0));
     offer(target, givenUp("a", 3, 2), write("b", 3, 2));
@@ -138,15 +136,23 @@ class OnceTest extends OnEachServer {
 
   @Test
   void aResyncDeletesNoEntityThatReadShowsToBeGone() {
-    String reads =
-        "read: 'SELECT mg FROM doses WHERE id = :entity', keys: 'SELECT id FROM doses WHERE id > :after ORDER BY id LIMIT :limit', write:";
-    Target target = connect(OWN.replace("write:", reads));
+    Target target = withRead();
     offer(target, write("a", 1, 0), write("b", 1, 0));
-    server.execute("INSERT INTO doses VALUES ('b', 1)");
+    server.execute("DELETE FROM doses WHERE id = 'a'");
 
     assertThat(verdicts(target, restore("a", 5, ""), restore("b", 5, ""))).containsOnly(APPLIED);
 
     assertThat(effects()).containsExactly("write a", "write b", "delete b");
+  }
+
+  /** A write leaves a row for the read to find. */
+  private Target withRead() {
+    addTrigger(
+        "effects",
+        "IF NEW.effect LIKE 'write %' THEN DELETE FROM doses WHERE id = right(NEW.effect, 1); INSERT INTO doses VALUES (right(NEW.effect, 1), 0); END IF");
+    String reads =
+        "read: 'SELECT mg FROM doses WHERE id = :entity', keys: 'SELECT id FROM doses WHERE id > :after ORDER BY id LIMIT :limit', write:";
+    return connect(OWN.replace("write:", reads));
   }
 
   @Test

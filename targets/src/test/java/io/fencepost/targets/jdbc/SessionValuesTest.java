@@ -92,7 +92,7 @@ class SessionValuesTest {
               "DECLARE n bigint = nextval('numbers'); BEGIN",
               "BEGIN DECLARE n bigint DEFAULT NEXTVAL(numbers);");
       return List.of(
-          function.formatted("give", drawing + give + " RETURN n; END"),
+          function.formatted("give", drawing + " " + give + " RETURN n; END"),
           function.formatted("take", "BEGIN RETURN " + take + "; END"));
     }
 

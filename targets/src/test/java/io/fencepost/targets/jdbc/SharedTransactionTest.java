@@ -80,7 +80,9 @@ class SharedTransactionTest extends OnEachServer {
         "BEGIN INSERT INTO seen VALUES (NEW.v); EXCEPTION WHEN %s THEN UPDATE seen SET times = times + 1; END"
             .formatted(caught));
 
-    assertThat(verdicts(connect(MAPPED), write("a", 1, 0), write("b", 1, 0))).containsOnly(APPLIED);
+    Target target =
+        connect(caught.equals("OTHERS") ? "{trusted_code: [fire], " + MAPPED.substring(1) : MAPPED);
+    assertThat(verdicts(target, write("a", 1, 0), write("b", 1, 0))).containsOnly(APPLIED);
     assertThat(server.query("SELECT times FROM seen")).containsExactly("2");
   }
 
