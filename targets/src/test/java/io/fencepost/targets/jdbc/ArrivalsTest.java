@@ -92,6 +92,25 @@ class ArrivalsTest extends OnEachServer {
   }
 
   @Test
+  void aChangeOfANestedFieldThatTheReadLeavesOutPasses() {
+    String object = server.either("json_build_object", "JSON_OBJECT");
+    String nested =
+        reading(/* isUnguarded= */ false)
+            .replace(":value.v", ":value.dose.v")
+            .replace("('v', v)", "('dose', %s('v', v))".formatted(object));
+    Target target = connect("{%s}".formatted(nested));
+
+    assertThat(
+            verdicts(
+                target,
+                withPart("a", 1, 0, json("{'dose':{'v':1}}")),
+                withPart("a", 2, 1, json("{'dose':{'v':1,'by':'x'}}")),
+                withPart("a", 3, 2, json("{'dose':{'v':1}}")),
+                withPart("a", 4, 3, json("{'dose':{'v':-1}}"))))
+        .containsExactly(APPLIED, APPLIED, APPLIED, REJECTED);
+  }
+
+  @Test
   void aPartWithNothingForTheReadNeedsNoRow() {
     Target target = connect("{%s}".formatted(reading(/* isUnguarded= */ false)));
 

@@ -66,7 +66,7 @@ public final class Arrivals {
       fault = needsRow(write.getValue()) ? NO_ROW : fault;
     } else if (shows(row, PartDigest.of(write.getValue()))) {
       faithful.put(entity, ReadBack.hashOf(row));
-    } else if (!isReadAgain && ReadBack.hashOf(row).equals(before)) {
+    } else if (!isReadAgain && ReadBack.hashOf(row).equals(before) && differ(treeOf(write.getValue()), treeOf(row))) {
       fault = EARLIER_PART;
     }
   }
@@ -86,9 +86,27 @@ public final class Arrivals {
     return PartDigest.since(digest, row) == HeldRow.Since.UNCHANGED;
   }
 
+  /** Only a single value that both have counts, since a list may be sorted or thinned. */
+  private static boolean differ(JsonNode part, JsonNode row) {
+    if (part.isObject()) {
+      return part.propertyStream().anyMatch(it -> differ(it.getValue(), row.path(it.getKey())));
+    }
+    if (part.isNumber() && row.isNumber()) {
+      return part.decimalValue().compareTo(row.decimalValue()) != 0;
+    }
+    return part.isValueNode()
+        && !part.isNull()
+        && row.isValueNode()
+        && !part.asText().equals(row.asText());
+  }
+
+  private static JsonNode treeOf(ByteString value) throws RejectedValue {
+    return Fields.parse(value.toStringUtf8());
+  }
+
   /** An empty list has no rows. The fields that the statement leaves out say nothing. */
   private boolean needsRow(ByteString part) throws RejectedValue {
-    JsonNode whole = Fields.parse(part.toStringUtf8());
+    JsonNode whole = treeOf(part);
     List<JsonNode> named =
         whole
             .propertyStream()
