@@ -66,7 +66,9 @@ public final class Arrivals {
       fault = needsRow(write.getValue()) ? NO_ROW : fault;
     } else if (shows(row, PartDigest.of(write.getValue()))) {
       faithful.put(entity, ReadBack.hashOf(row));
-    } else if (!isReadAgain && ReadBack.hashOf(row).equals(before) && differ(treeOf(write.getValue()), treeOf(row))) {
+    } else if (!isReadAgain
+        && ReadBack.hashOf(row).equals(before)
+        && differ(treeOf(write.getValue()), treeOf(row))) {
       fault = EARLIER_PART;
     }
   }
