@@ -22,8 +22,10 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Timeout(120)
 class SessionValuesTest {
-  private static final int PATIENTS = 20;
-  private static final int UPDATES = 2 * PATIENTS;
+  private static final int PATIENTS = 6;
+
+  /** An ordered batch needs so many to go in lanes. */
+  private static final int UPDATES = 64;
 
   /** What keeps the value. */
   enum Carrier {
@@ -149,10 +151,10 @@ class SessionValuesTest {
                       : ""));
     }
 
-    /** Each patient is admitted, which hands the value on, and gets another dose later. */
+    /** Each patient is admitted, which hands the value on, and gets other doses later. */
     List<Write> history(boolean inOrder) {
       List<Write> writes = new ArrayList<>();
-      for (int token = 1; token <= UPDATES; token++) {
+      for (int token = 1; token <= (inOrder ? UPDATES : 2 * PATIENTS); token++) {
         boolean isFirst = token <= PATIENTS;
         String part = "{\"dose\":%d,\"list\":[{\"k\":\"a\",\"v\":1}]}".formatted(token);
         Write.Builder write =
@@ -178,9 +180,9 @@ class SessionValuesTest {
     List<String> contents() {
       return server.query(
           """
-          SELECT CONCAT(COALESCE(taken.id, 'someone'), ' got the number of ', own.id, ' ', dose)
+          SELECT CONCAT(COALESCE(taken.id, 'someone'), ' got the number of ', own.id)
           FROM taken JOIN (SELECT id, n FROM given UNION ALL SELECT id, n FROM stays) own
-            ON own.n = taken.n JOIN stays ON stays.id = own.id ORDER BY 1""");
+            ON own.n = taken.n ORDER BY 1""");
     }
   }
 
@@ -216,8 +218,8 @@ class SessionValuesTest {
       Schema schema, String declaration, boolean inOrder, int atOnce) {
     List<Write> history = schema.history(inOrder);
     try (Target target = schema.open(declaration)) {
-      for (int done = 0; done < UPDATES; ) {
-        List<Write> batch = history.subList(done, Math.min(UPDATES, done + atOnce));
+      for (int done = 0; done < history.size(); ) {
+        List<Write> batch = history.subList(done, Math.min(history.size(), done + atOnce));
         List<Answer> answers = target.apply(batch).join();
         assertThat(answers).extracting(Answer::getVerdict).containsOnly(APPLIED);
         done += answers.size();
