@@ -139,9 +139,12 @@ final class Election {
     timer.start(turns * timeOutNanos() + randomUpTo(timeOutNanos() / (place < 0 ? 2 : 8)));
   }
 
-  /** Whether it is time to stand. The timer runs only while that could lead anywhere. */
-  boolean isDue(long nowNanos, boolean hasLeader) {
-    if (hasLeader || !mayStand()) {
+  /**
+   * Whether it is time to stand. The timer runs only while that could lead anywhere. A candidate
+   * has asked nobody until its own vote is synced, and another term would only queue behind that.
+   */
+  boolean isDue(long nowNanos, boolean hasLeader, boolean isCandidate) {
+    if (hasLeader || !mayStand() || isCandidate && !supporters.contains(store.self)) {
       timer.stop();
       waitsInLine = false;
     } else if (timer.isStopped()) {

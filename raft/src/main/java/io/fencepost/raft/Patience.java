@@ -2,22 +2,29 @@ package io.fencepost.raft;
 
 /**
  * Lengthens a replica's time-outs by what rounds are measured to take, and doubles them after each
- * failed election or reign, so that no fixed number keeps a slow majority from working. They halve
- * again for each minute without a failure.
+ * failed election or reign, so that no fixed number keeps a slow majority from working. The
+ * doublings end once a reign has shown for ten seconds that it does not need them.
  */
 final class Patience {
   private static final int MOST_DOUBLINGS = 10;
-  private static final long FORGIVEN_AFTER_NANOS = 60_000_000_000L;
+  private static final long FORGIVEN_AFTER_NANOS = 10_000_000_000L;
 
   /** A vote is synced by the candidate and then by the voter, each behind a sync under way. */
   private static final int ROUNDS_ALLOWED = 4;
 
+  private final Store store;
   private final RaftHost host;
   private int doublings;
   private long sinceNanos;
 
-  Patience(RaftHost host) {
-    this.host = host;
+  /** One entry at a time is timed from its arrival to its commit. */
+  private long timedIndex;
+
+  private long timedSinceNanos;
+
+  Patience(Store store) {
+    this.store = store;
+    host = store.host;
   }
 
   void failed(long nowNanos) {
@@ -25,14 +32,19 @@ final class Patience {
     sinceNanos = nowNanos;
   }
 
-  /** Time counts only while there is a leader, or long time-outs would undo themselves. */
+  /** Time counts only while a leader commits promptly, or long time-outs would undo themselves. */
   void tick(long nowNanos, boolean hadLeader) {
-    if (!hadLeader) {
+    long promptNanos = store.settings.stallNanos() + ROUNDS_ALLOWED * host.roundNanos();
+    if (!hadLeader || timedIndex > 0 && nowNanos - timedSinceNanos > promptNanos) {
       sinceNanos = nowNanos;
     }
-    while (doublings > 0 && nowNanos - sinceNanos >= FORGIVEN_AFTER_NANOS) {
-      doublings--;
-      sinceNanos += FORGIVEN_AFTER_NANOS;
+    long lastIndex = store.last().index();
+    if (timedIndex <= store.commitIndex() || timedIndex > lastIndex) {
+      timedIndex = lastIndex > store.commitIndex() ? lastIndex : 0;
+      timedSinceNanos = nowNanos;
+    }
+    if (nowNanos - sinceNanos >= FORGIVEN_AFTER_NANOS) {
+      doublings = 0;
     }
   }
 

@@ -68,7 +68,7 @@ public final class RaftReplica {
   public RaftReplica(
       NodeId self, StoredReplica stored, Start start, RaftSettings settings, RaftHost host) {
     store = new Store(self, stored, settings, host);
-    patience = new Patience(host);
+    patience = new Patience(store);
     guard = new Guard(store);
     comeback = new Comeback(store);
     election = new Election(store, guard, comeback, patience);
@@ -489,7 +489,7 @@ public final class RaftReplica {
       become(Role.LEADER);
       leader = new Leader(store, replay, patience, absences);
     }
-    if (election.isDue(nowNanos, hasLeader())
+    if (election.isDue(nowNanos, hasLeader(), role == Role.CANDIDATE)
         && !(role == Role.PRE_CANDIDATE && election.isWon())) {
       if (role == Role.CANDIDATE) {
         patience.failed(nowNanos);
