@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -68,10 +69,19 @@ public final class MarkReadings {
       long logTerm,
       long logIndex) {}
 
-  /** It is an answer only if {@code marks} is present. */
-  private record Reading(long beganNanos, long endedNanos, Optional<List<ShardMark>> marks) {}
+  /**
+   * It is an answer only if {@code marks} is present.
+   *
+   * @param newAtNanos when the database was last known to be listed at another address
+   */
+  private record Reading(
+      long beganNanos, long endedNanos, Optional<List<ShardMark>> marks, OptionalLong newAtNanos) {}
+
+  /** The listed address that was last tried, and when. */
+  private record Place(String address, long triedNanos, OptionalLong newAtNanos) {}
 
   private final Map<Integer, Long> underWaySince = new HashMap<>();
+  private final Map<Integer, Place> places = new HashMap<>();
   private final Map<Integer, Reading> latest = new HashMap<>();
   private final Map<Integer, Reading> latestAnswer = new HashMap<>();
 
@@ -90,7 +100,15 @@ public final class MarkReadings {
   /** The marks are empty if the database could not be reached. */
   public void ended(Database database, Optional<List<ShardMark>> marks, long nowNanos) {
     int id = database.getId();
-    Reading reading = new Reading(requireNonNull(underWaySince.remove(id)), nowNanos, marks);
+    long beganNanos = requireNonNull(underWaySince.remove(id));
+    Place last = places.get(id);
+    OptionalLong newAtNanos = OptionalLong.empty();
+    if (last != null) {
+      boolean hasMoved = !last.address().equals(database.getAddress());
+      newAtNanos = hasMoved ? OptionalLong.of(last.triedNanos()) : last.newAtNanos();
+    }
+    places.put(id, new Place(database.getAddress(), beganNanos, newAtNanos));
+    Reading reading = new Reading(beganNanos, nowNanos, marks, newAtNanos);
     latest.put(id, reading);
     if (marks.isPresent()) {
       latestAnswer.put(id, reading);
@@ -99,7 +117,8 @@ public final class MarkReadings {
 
   /**
    * For an answer from an address that is not listed yet. Without a mark of this cluster, nothing
-   * shows that it is that database. It may be an old copy, so no mark that was seen goes back.
+   * shows that it is that database. It may be an old copy, so no mark that was seen goes back, and
+   * it is no witness for disks that may be as old.
    */
   public void foundElsewhere(
       Database database, List<ShardMark> marks, long beganNanos, long nowNanos) {
@@ -108,7 +127,11 @@ public final class MarkReadings {
           Stream.concat(marks.stream(), marksSeenIn(database))
               .collect(toMap(ShardMark::getShard, mark -> mark, BinaryOperator.maxBy(BY_PLACE)));
       Reading reading =
-          new Reading(beganNanos, nowNanos, Optional.of(List.copyOf(furthest.values())));
+          new Reading(
+              beganNanos,
+              nowNanos,
+              Optional.of(List.copyOf(furthest.values())),
+              OptionalLong.of(beganNanos));
       latest.put(database.getId(), reading);
       latestAnswer.put(database.getId(), reading);
     }
@@ -137,12 +160,13 @@ public final class MarkReadings {
       return Optional.of(report.setUnmarked(true).build());
     }
     List<Database> asked = witnesses.isEmpty() ? databases : witnesses;
+    Predicate<Database> hasAnswered = it -> hasAnswered(it, question, proof);
     if (waitedEnough) {
-      asked.stream()
-          .filter(it -> !isFresh(latestAnswer.get(it.getId()), question))
-          .forEach(it -> report.addUnread(it.getName()));
+      asked.stream().filter(hasAnswered.negate()).forEach(it -> report.addUnread(it.getName()));
     }
-    return isVouchedFor(question, asked) ? Optional.empty() : Optional.of(report.build());
+    return isVouchedFor(question, asked, hasAnswered)
+        ? Optional.empty()
+        : Optional.of(report.build());
   }
 
   /**
@@ -178,13 +202,23 @@ public final class MarkReadings {
     return databases.stream().allMatch(it -> isFresh(latest.get(it.getId()), question));
   }
 
+  /** An address that was given during the wait can accuse the disks, but is no witness for them. */
+  private boolean hasAnswered(Database database, Question question, Proof proof) {
+    Reading answer = latestAnswer.get(database.getId());
+    return answer != null
+        && isFresh(answer, question)
+        && (proof != Proof.WITNESS
+            || answer.newAtNanos().stream().allMatch(nanos -> nanos - question.sinceNanos() < 0));
+  }
+
   /** An answer without a mark does not count while a database that has had one is silent. */
-  private boolean isVouchedFor(Question question, List<Database> witnesses) {
+  private boolean isVouchedFor(
+      Question question, List<Database> witnesses, Predicate<Database> hasAnswered) {
     LineageImage known = question.known();
     boolean anyAnswered = false;
     boolean aMarkIsUnread = false;
     for (Database witness : witnesses) {
-      if (!isFresh(latestAnswer.get(witness.getId()), question)) {
+      if (!hasAnswered.test(witness)) {
         aMarkIsUnread |= known.getMarkedList().contains(witness.getId());
       } else if (markOfAnyHistoryIn(witness, question).isPresent()) {
         return true;

@@ -54,7 +54,7 @@ class MarkReadingsTest {
   }
 
   @Test
-  void aNewAddressCountsOnlyIfItShowsMarks() {
+  void aNewAddressAccusesDisksButNeverVouchesForThem() {
     listed = List.of(RECORDS);
     fail(RECORDS);
     readings.foundElsewhere(RECORDS, List.of(), nowNanos, nowNanos);
@@ -63,7 +63,28 @@ class MarkReadingsTest {
     readings.foundElsewhere(RECORDS, List.of(mark(1, 2)), nowNanos, nowNanos);
     fail(RECORDS);
     assertThat(objection(1, 1).orElseThrow().getUnreachedIn()).isEqualTo("records");
+    assertThat(objection(1, 2)).contains(unread(RECORDS));
+
+    proof = Proof.GIVEN;
+    assertThat(objection(1, 1).orElseThrow().getUnreachedIn()).isEqualTo("records");
     assertThat(objection(1, 2)).isEmpty();
+    proof = Proof.ANY_DATABASE;
+    assertThat(objection(1, 2)).as("While a majority has a sound replica").isEmpty();
+  }
+
+  @Test
+  void norDoesOneThatWasListedDuringTheWait() {
+    listed = List.of(RECORDS);
+    fail(RECORDS);
+    Database moved = RECORDS.toBuilder().setAddress("elsewhere:7500").build();
+    listed = List.of(moved);
+    answer(moved, mark(1, 2));
+    answer(moved, mark(1, 2));
+    assertThat(objection(1, 2)).contains(unread(RECORDS));
+
+    sinceNanos = ++nowNanos;
+    answer(moved, mark(1, 2));
+    assertThat(objection(1, 2)).as("In a later wait").isEmpty();
   }
 
   @Test
@@ -74,6 +95,7 @@ class MarkReadingsTest {
     readings.foundElsewhere(RECORDS, List.of(mark(1, 20)), nowNanos, nowNanos);
 
     assertThat(objection(1, 20).map(MarksReport::getUnreachedIn)).contains("records");
+    answer(RECORDS, mark(2, 9));
     assertThat(objection(2, 9)).isEmpty();
   }
 

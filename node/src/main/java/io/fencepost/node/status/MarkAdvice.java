@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** Says which shards the databases' marks keep from serving, and what to do. */
 final class MarkAdvice {
   private static final String UNREAD =
-      "Shards %s wait for a database to answer. Most of their machines have restarted or had a disk fail, and only a database can show whether their disks are old. Start %s, and they go on by themselves. If it has a new address, give that with `fencepost database set`. If you cannot, make sure that no node runs on a copy or a snapshot of its disk, and run `fencepost nodes confirm-disks`.";
+      "Shards %s wait for a database to answer. Most of their machines have restarted or had a disk fail, and only a database can show whether their disks are old. Start %s, and they go on by themselves. If it has a new address, give that with `fencepost database set`, which can show the disks to be old, but cannot vouch for them. If the wait goes on, make sure that no node runs on a copy or a snapshot of its disk, and run `fencepost nodes confirm-disks`.";
   private static final String UNMARKED =
       "Shards %s wait for you to confirm their disks. Most of their machines have restarted, and had stopped while every database was down or paused, so none can show whether the disks are old. %s";
   private static final String DEMANDED =
