@@ -4,6 +4,7 @@ import io.fencepost.core.courier.Turns.Wait;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.Backlog;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,6 +31,17 @@ final class CatchUp {
   /** With parked chains, a sweep can pass over much and find nothing to do. */
   private static final long REST_WITH_PARKED_NANOS = 2_000_000_000L;
 
+  /** However long the first of them takes, the logged cursor trails the sweep by no more. */
+  private static final int MAX_SWEPT_CHAINS = 2 * MAX_ENTRIES_IN_HAND;
+
+  /** A chain that the sweep has taken up, and the key from which a sweep would meet it first. */
+  private record Swept(String after, Chain chain) {
+    boolean isUnderWay() {
+      return chain.isBusy() && !chain.isHeld() && (chain.behind || !chain.fetched.isEmpty());
+    }
+  }
+
+  private final ArrayDeque<Swept> swept = new ArrayDeque<>();
   private final ApplyQueue queue;
   private final Chains chains;
   private final CatchUpRate pace;
@@ -57,8 +69,20 @@ final class CatchUp {
     sweptTo = queue.sweptTo();
   }
 
+  /**
+   * Where a successor must resume, which is before what is read and not yet confirmed. The database
+   * may have that already, and it would count as pending for a whole lap.
+   */
   String sweptTo() {
-    return sweptTo;
+    forgetFinished();
+    return swept.isEmpty() ? sweptTo : swept.getFirst().after();
+  }
+
+  private void forgetFinished() {
+    while (!swept.isEmpty()
+        && (swept.size() > MAX_SWEPT_CHAINS || !swept.getFirst().isUnderWay())) {
+      swept.removeFirst();
+    }
   }
 
   /** The sweep stays one batch ahead of the database. A node's shards make that up together. */
@@ -151,15 +175,19 @@ final class CatchUp {
       chains.fetched(named.get(i), fetch.named.get(i).entries, fetch.named.get(i).complete);
     }
     int passedOver = 0;
+    String after = sweptTo;
     for (Fetch.Found found : fetch.swept) {
       Chain chain = chains.adopt(found.entity);
       if (chain != null) {
         chains.fetched(chain, found.entries, found.complete);
+        swept.add(new Swept(after, chain));
       } else {
         passedOver += found.entries.size();
       }
+      after = found.entity;
     }
     chains.endFetch();
+    forgetFinished();
     // What fresh updates pull forward comes on top of the pace, but not of an operator's cap.
     // That spares the database, so it counts only what the database is going to get.
     pace.spend(fetch.entries() - (queue.catchUpCap() == 0 ? pulledForward : passedOver));
