@@ -42,6 +42,7 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
     final List<Long> tokens = new ArrayList<>();
     boolean down;
     boolean hung;
+    boolean isAnothers;
     boolean isEarlierVersion;
     int markCalls;
     int offeredWrites;
@@ -155,6 +156,10 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
     department.markCalls++;
     if (department.down) {
       tasks.add(() -> failed.accept("It is down"));
+    } else if (department.isAnothers && beforeDelivery) {
+      tasks.add(() -> failed.accept("Its fence is another's"));
+    } else if (department.isAnothers) {
+      tasks.add(() -> answered.accept(List.of()));
     } else if (!department.hung) {
       department.marks.compute(
           shard(),
@@ -165,6 +170,11 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
       List<ShardMark> held = List.copyOf(department.marks.values());
       tasks.add(() -> answered.accept(held));
     }
+  }
+
+  @Override
+  public boolean metAnothersStamp(Database database) {
+    return departmentOf(database).isAnothers && !departmentOf(database).down;
   }
 
   @Override
@@ -211,7 +221,7 @@ final class MarkedShard implements Log, Databases, Marks, Workers, Caller {
     return "caller";
   }
 
-  private Response ask(Request.Builder request) {
+  Response ask(Request.Builder request) {
     answer = Response.getDefaultInstance();
     shard.handle(Call.of(request.build(), this));
     pass(10);

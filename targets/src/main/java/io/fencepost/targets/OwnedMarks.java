@@ -26,6 +26,7 @@ final class OwnedMarks {
   private final AsOwner asOwner;
   private final Supplier<CompletableFuture<Boolean>> passPauseIfOwn;
   private final MarkGatherer gatherer;
+  private volatile boolean metAnothersStamp;
 
   OwnedMarks(
       StampedTarget fence,
@@ -53,10 +54,31 @@ final class OwnedMarks {
     return gatherer.add(signed.build(), beforeDelivery);
   }
 
+  boolean metAnothersStamp() {
+    return metAnothersStamp;
+  }
+
   private CompletableFuture<List<ShardMark>> commit(
       List<MarkChange> changes, boolean beforeDelivery) {
-    Supplier<CompletableFuture<List<ShardMark>>> call = () -> fence.changeMarks(changes);
+    Supplier<CompletableFuture<List<ShardMark>>> call = () -> changeAndNoteStamp(changes);
     return (beforeDelivery ? asOwner.run(call) : withoutStamping(call)).thenApply(this::ownAmong);
+  }
+
+  /** A refusal may also be for a pause, or a missing stamp. Only a look at the stamp tells. */
+  private CompletableFuture<List<ShardMark>> changeAndNoteStamp(List<MarkChange> changes) {
+    CompletableFuture<List<ShardMark>> call = fence.changeMarks(changes);
+    return ifRefused(
+            call.thenApply(held -> false),
+            () ->
+                fence
+                    .fenceState()
+                    .thenApply(it -> it.hasStamp() && it.getStamp().getFounding() != founding))
+        .exceptionally(silence -> false)
+        .thenCompose(
+            isAnothers -> {
+              metAnothersStamp = isAnothers;
+              return call;
+            });
   }
 
   private CompletableFuture<List<ShardMark>> withoutStamping(

@@ -328,6 +328,11 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public boolean markMetAnothersStamp() {
+    return marks.metAnothersStamp();
+  }
+
+  @Override
   public void close() {
     fence.close();
   }

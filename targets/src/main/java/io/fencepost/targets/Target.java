@@ -228,6 +228,11 @@ public interface Target extends RowSource, AutoCloseable {
     return CompletableFuture.failedFuture(new NotStamped());
   }
 
+  /** Whether the latest {@link #mark} to end was refused for another cluster's stamp. */
+  default boolean markMetAnothersStamp() {
+    return false;
+  }
+
   @Override
   void close();
 }

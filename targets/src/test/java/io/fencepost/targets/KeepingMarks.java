@@ -104,6 +104,29 @@ public interface KeepingMarks {
     assertThatThrownBy(() -> put(first, mark(0, 6))).hasMessageContaining("belongs to another");
   }
 
+  @Test
+  default void aClusterLearnsFromItsMarksThatAnotherHasTakenOverButNotFromAPause() {
+    Owner owner = new Owner(7, 1);
+    Target first = used(owner);
+    MarkChange change = MarkChange.newBuilder().setNext(mark(0, 1)).build();
+    owner.paused = true;
+    connectAs(owner).markPause().join();
+    first.mark(change, false).join();
+    assertThat(first.markMetAnothersStamp()).isFalse();
+
+    owner.paused = false;
+    Owner heir = new Owner(8, 1);
+    heir.adoptsTokens = true;
+    connectAs(heir).takeOver();
+    first.mark(change, false).join();
+    assertThat(first.markMetAnothersStamp()).isTrue();
+
+    owner.adoptsTokens = true;
+    connectAs(owner).takeOver();
+    assertThat(put(first, mark(0, 1))).containsExactly(mark(0, 1));
+    assertThat(first.markMetAnothersStamp()).isFalse();
+  }
+
   private Target used(Owner owner) {
     Target target = connectAs(owner);
     assertApplies(target, write("a", 1, 0));

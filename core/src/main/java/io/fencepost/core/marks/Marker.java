@@ -58,6 +58,7 @@ final class Marker {
   private boolean due = true;
   private boolean underWay;
   private boolean everTaken;
+  private boolean isTakenOver;
   private long lastBeat;
   private long lastIdleBeat;
   private long restsUntilNanos;
@@ -67,6 +68,7 @@ final class Marker {
     this.reign = reign;
     this.adoptions = adoptions;
     this.silence = silence;
+    isTakenOver = reign.isTakenOver(queue.database());
   }
 
   /**
@@ -205,8 +207,9 @@ final class Marker {
   private void taken() {
     takenBelow = sentBelow;
     silence.keptUp();
-    if (!everTaken) {
+    if (!everTaken || isTakenOver) {
       everTaken = true;
+      isTakenOver = false;
       reign.markedFirst(queue.database());
     }
     drain(riding).forEach(batch -> batch.offer().run());
@@ -218,6 +221,19 @@ final class Marker {
     restsUntilNanos = nowNanos() + REST_AFTER_FAILURE_NANOS;
     riding.addAll(drain(waiting));
     fail(riding, why);
+  }
+
+  /**
+   * A fence that never took a mark is yet to be taken over by this cluster, and its queue waits.
+   */
+  private void noteIfTakenOver() {
+    if (!isTakenOver
+        && !queue.isPausedByOperator()
+        && reign.wasEverMarked(queue.database())
+        && reign.port().metAnothersStamp(queue.database())) {
+      isTakenOver = true;
+      reign.foundTakenOver(queue.database());
+    }
   }
 
   private static void fail(List<Held> batches, String why) {
@@ -234,6 +250,7 @@ final class Marker {
     return result -> {
       if (!reign.hasEnded()) {
         underWay = false;
+        noteIfTakenOver();
         callback.accept(result);
       }
     };

@@ -229,6 +229,10 @@ public final class Markers implements Databases {
     return state.lineage().wasEverMarked(database.getId());
   }
 
+  boolean isTakenOver(Database database) {
+    return state.lineage().isTakenOver(database.getId());
+  }
+
   boolean hasLoggedLoss() {
     return state.lineage().lossShownBy().isPresent();
   }
@@ -272,6 +276,10 @@ public final class Markers implements Databases {
       suspectsLoss = true;
       log.add(LineageNote.newBuilder().setLossShownBy(database.getName()).build());
     }
+  }
+
+  void foundTakenOver(Database database) {
+    log.add(LineageNote.newBuilder().addTakenOver(database.getId()).build());
   }
 
   void markedFirst(Database database) {

@@ -26,4 +26,9 @@ public interface Marks {
       boolean beforeDelivery,
       Consumer<List<ShardMark>> answered,
       Consumer<String> failed);
+
+  /** Whether the change that has just ended was refused for another cluster's stamp. */
+  default boolean metAnothersStamp(Database database) {
+    return false;
+  }
 }

@@ -155,7 +155,7 @@ final class Commits {
       call.fail(Outcomes.unknownPart(database));
       return true;
     }
-    Failure full = reign.budgets().refusalOf(queue, call.entity());
+    Failure full = reign.refusalOf(queue, call.entity());
     // An operator's decision is what lets a parked entity's backlog go.
     if (full == null || isDecision(call, grant, database)) {
       return false;

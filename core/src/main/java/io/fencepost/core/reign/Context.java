@@ -1,10 +1,15 @@
 package io.fencepost.core.reign;
 
+import io.fencepost.core.base.Failures;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.Commons.Share;
 import io.fencepost.core.port.Ports;
+import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.ShardState;
+import io.fencepost.protocol.Code;
+import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.LeaderReport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What grants, commits, patches and reads share within one reign.
@@ -23,4 +28,16 @@ record Context(
     Tokens tokens,
     LockTable locks,
     Budgets budgets,
-    LeaderReport.Builder counts) {}
+    LeaderReport.Builder counts) {
+
+  /** Null if the queue takes an update of that entity. */
+  @Nullable Failure refusalOf(ApplyQueue queue, String entity) {
+    if (state.lineage().isTakenOver(queue.database().getId())) {
+      return Failures.forGood(
+          Code.BACKLOG_FULL,
+          "Another cluster has taken '%s' over, and this one can deliver nothing there, so nothing was written. Call that cluster, or see `fencepost database take-over --help`."
+              .formatted(queue.database().getName()));
+    }
+    return budgets.refusalOf(queue, entity);
+  }
+}

@@ -297,14 +297,14 @@ final class Patches implements Turns {
   private @Nullable Failure lackOfBacklogRoom(Call call) {
     for (String database : call.patchedDatabases()) {
       ApplyQueue queue = reign.state().queues().named(database);
-      Failure full = queue == null ? null : reign.budgets().refusalOf(queue, call.entity());
+      Failure full = queue == null ? null : reign.refusalOf(queue, call.entity());
       if (full != null && !Operations.onlyTest(call.request().getPatch(), database::equals)) {
         return full;
       }
     }
     String history = chronicle.database();
     ApplyQueue queue = history == null ? null : reign.state().queues().named(history);
-    Failure full = queue == null ? null : reign.budgets().refusalOf(queue, call.entity());
+    Failure full = queue == null ? null : reign.refusalOf(queue, call.entity());
     return full == null || Operations.onlyTest(call.request().getPatch(), any -> true)
         ? null
         : full;

@@ -25,6 +25,7 @@ public final class Lineage {
   private final ArrayDeque<NamedReign.Builder> reigns = new ArrayDeque<>();
   private final Set<Integer> marked;
   private final Set<Integer> silent;
+  private final Set<Integer> takenOver;
   private final Map<Integer, Long> unmarkedFrom;
   private final Map<Integer, Long> doubtedFrom;
   private final Map<Integer, Long> forkedFrom;
@@ -38,6 +39,7 @@ public final class Lineage {
     image.getReignsList().forEach(reign -> reigns.add(reign.toBuilder()));
     marked = new TreeSet<>(image.getMarkedList());
     silent = new TreeSet<>(image.getSilentList());
+    takenOver = new TreeSet<>(image.getTakenOverList());
     unmarkedFrom = new TreeMap<>(image.getUnmarkedFromMap());
     doubtedFrom = new TreeMap<>(image.getDoubtedFromMap());
     forkedFrom = new TreeMap<>(image.getForkedFromMap());
@@ -118,6 +120,11 @@ public final class Lineage {
     return silent.contains(database);
   }
 
+  /** Whether it has shown another cluster's stamp, and has taken no mark since. */
+  public boolean isTakenOver(int database) {
+    return takenOver.contains(database);
+  }
+
   public boolean wasEverMarked(int database) {
     return marked.contains(database);
   }
@@ -139,6 +146,7 @@ public final class Lineage {
             .setForgottenThrough(forgottenThrough)
             .setLossShownBy(lossShownBy)
             .setIdleSince(idleSince)
+            .addAllTakenOver(takenOver)
             .setAfterOutageFrom(afterOutageFrom)
             .putAllUnmarkedFrom(unmarkedFrom)
             .putAllDoubtedFrom(doubtedFrom)
@@ -167,6 +175,8 @@ public final class Lineage {
       unmarkedFrom.forEach((id, token) -> forkedFrom.put(id, Math.max(token, afterOutageFrom)));
     }
     marked.addAll(note.getMarkedList());
+    note.getMarkedList().forEach(takenOver::remove);
+    takenOver.addAll(note.getTakenOverList());
     silent.addAll(note.getFellSilentList());
     note.getSilentNoMoreList().forEach(silent::remove);
     note.getMarkedList().forEach(unmarkedFrom::remove);

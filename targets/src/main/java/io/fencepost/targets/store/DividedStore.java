@@ -134,6 +134,11 @@ public final class DividedStore implements Target {
   }
 
   @Override
+  public boolean markMetAnothersStamp() {
+    return stores.get(0).markMetAnothersStamp();
+  }
+
+  @Override
   public void close() {
     stores.forEach(Target::close);
   }
