@@ -107,6 +107,8 @@ public final class Checkup {
         Slowness.copes(own, heard));
     return own.toBuilder()
         .setPleads(judge.pleads())
+        .setAiling(judge.isAiling())
+        .setUnfit(!measured.equals(Finding.NONE))
         .setSlowness(measured.fitness() == Fitness.SLOW ? measured.why() : "")
         .build();
   }

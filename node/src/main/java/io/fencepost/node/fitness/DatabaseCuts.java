@@ -6,31 +6,55 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Tells a database that this node cannot reach from one that is down for all: a peer has had an
- * answer since this node began to ask in vain. On a full network every node misses some database
- * that another has just heard from, so that peer must also miss nothing which this node reaches.
+ * Tells a database that this node cannot reach from one that is down or slow for all. Most peers
+ * must bear witness: each has had an answer to a call that it sent after this node began to ask in
+ * vain, and has lately never waited nearly as long. On a full network every node misses some
+ * database that another has just heard from, so a witness must also miss nothing which this node
+ * reaches.
  */
 record DatabaseCuts(long leastMillis) {
   /** A peer's figures may be this old, so that its answer seems later than it was. */
   private static final long NEWS_MILLIS = 500;
 
+  /** After an outage, one node's calls may hang for some times as long as another's. */
+  private static final long TIMES_LONGER = 4;
+
   /** A call passes through several threads, each of which may be held up. */
   private static final int HICCUPS_ALLOWED = 20;
 
   /**
-   * @param hiccupMillis the longest that this node has lately stood still
+   * @param delayMillis by how much this node itself has lately held up its work
    */
-  Finding of(Figures own, long hiccupMillis, List<Figures> peers) {
-    long delayMillis = hiccupMillis + own.getLinksMicros() / 1_000;
+  Finding of(Figures own, long delayMillis, List<Figures> peers) {
     return own.getMissedMsMap().entrySet().stream()
         .filter(missed -> missed.getValue() >= leastMillis + HICCUPS_ALLOWED * delayMillis)
-        .filter(
-            missed ->
-                peers.stream().anyMatch(peer -> hadAnswer(peer, missed) && isNoWorse(peer, own)))
+        .filter(missed -> mostBearWitness(peers, missed, own))
         .map(Map.Entry::getKey)
         .min(String::compareTo)
-        .map(name -> new Finding(Handicap.DATABASE, "it cannot reach database " + name))
+        .map(DatabaseCuts::cutFrom)
         .orElse(Finding.NONE);
+  }
+
+  /** Whether that is a cut, and its database has not answered since. */
+  static boolean lasts(Finding finding, Figures own) {
+    return own.getMissedMsMap().keySet().stream().anyMatch(it -> cutFrom(it).equals(finding));
+  }
+
+  private static Finding cutFrom(String database) {
+    return new Finding(Handicap.DATABASE, "it cannot reach database " + database);
+  }
+
+  private boolean mostBearWitness(
+      List<Figures> peers, Map.Entry<String, Integer> missed, Figures own) {
+    List<Figures> able =
+        peers.stream().filter(it -> !it.getUnaskedList().contains(missed.getKey())).toList();
+    long witnesses =
+        able.stream()
+            .filter(it -> hadAnswer(it, missed) && isNoWorse(it, own))
+            .map(it -> it.getWaitedMsOrDefault(missed.getKey(), 0))
+            .filter(waitedMillis -> TIMES_LONGER * waitedMillis <= missed.getValue())
+            .count();
+    return 2 * witnesses > able.size();
   }
 
   private boolean isNoWorse(Figures peer, Figures own) {

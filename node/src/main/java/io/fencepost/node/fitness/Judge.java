@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that leads nothing may look well for that very reason. So it is on probation before it
  * leads again, and for longer after each relapse.
  *
- * <p>A node that leads its peers' shards too may look slow for that very reason. So the slow never
- * become a majority. The one that would make them so <em>pleads</em> instead, which ends the
- * others' probation. And no node begins to leave its shards to peers that are full
- * (journal/no-room-to-move.md).
+ * <p>A node that leads its peers' shards too may look slow for that very reason. So the unfit stay
+ * a minority, whatever their reasons. One that would end that, with those that are about to join
+ * them, <em>pleads</em> instead, which ends the others' probation. And no slow node begins to leave
+ * its shards to peers that are full (journal/no-room-to-move.md).
  */
 final class Judge {
   /** Between two looks. */
@@ -34,12 +34,14 @@ final class Judge {
   private static final int PROBATION_GROWTH = 3;
   private static final Duration LEAST_DELAY = Duration.ofMillis(40);
   private static final int TIMES_WORSE = 4;
-  private static final Duration LEAST_CUT = Duration.ofMillis(1_500);
+  private static final Duration LEAST_CUT = Duration.ofSeconds(1);
 
-  /** It must be slow at most of the last looks. One pause, however long, falls into one or two. */
+  /**
+   * A fault must show at most of the last looks. One pause, however long, falls into one or two.
+   */
   private static final int LOOKS = 8;
 
-  private static final int SLOW_LOOKS = 6;
+  private static final int BAD_LOOKS = 6;
 
   /** Beside a single peer, a node is needed for every commit whether it leads or not. */
   private static final int LEAST_PEERS = 2;
@@ -51,6 +53,8 @@ final class Judge {
 
   // A bit for each of the last looks.
   private int slowLooks;
+  private int cutLooks;
+  private int ailingLooks;
   private int doubtfulLooks;
   private int starvedLooks;
 
@@ -71,39 +75,51 @@ final class Judge {
    * @param peers the latest figures of those that were heard lately
    */
   Finding look(Figures own, Tempo tempo, List<Figures> peers, long nowNanos) {
-    boolean isConvicted = finding.fitness() == Fitness.SLOW;
-    boolean mayHandOver = peers.size() >= LEAST_PEERS && (isConvicted || !Slowness.areFull(peers));
+    boolean isConvicted = !finding.equals(Finding.NONE);
+    boolean wasSlow = finding.fitness() == Fitness.SLOW;
+    boolean mayHandOver = peers.size() >= LEAST_PEERS && (wasSlow || !Slowness.areFull(peers));
     Finding slow = mayHandOver ? slowness.of(own, peers) : Finding.NONE;
     Finding doubt = slowness.halved().of(own, peers);
     boolean lacksProcessor = Slowness.peersHaveMoreProcessor(own, peers);
     slowLooks = remember(slowLooks, !slow.equals(Finding.NONE));
     doubtfulLooks = remember(doubtfulLooks, !doubt.equals(Finding.NONE) || lacksProcessor);
     starvedLooks = remember(starvedLooks, doubt.handicap() == Handicap.PROCESSOR);
-    Finding cut = cuts.of(own, tempo.hiccupMicros() / 1_000, peers);
+    Finding cut = cuts.of(own, (tempo.hiccupMicros() + own.getLinksMicros()) / 1_000, peers);
+    // The looks run while the allowance for its own delays does, and not after that.
+    boolean seemsCut = !cuts.of(own, /* delayMillis= */ 0, peers).equals(Finding.NONE);
+    boolean seemsSlow =
+        !slow.equals(Finding.NONE) && (slow.handicap() != Handicap.PROCESSOR || lacksProcessor);
+    cutLooks = remember(cutLooks, seemsCut);
+    ailingLooks = remember(ailingLooks, seemsSlow || seemsCut);
 
-    boolean isSlow =
-        !slow.equals(Finding.NONE)
-            && Integer.bitCount(slowLooks) >= SLOW_LOOKS
-            && (slow.handicap() != Handicap.PROCESSOR || lacksProcessor);
-    pleads = isSlow && !isConvicted && isMajorityWith(peers, it -> !it.getSlowness().isEmpty());
+    boolean isSlow = seemsSlow && Integer.bitCount(slowLooks) >= BAD_LOOKS;
+    boolean isCut = !cut.equals(Finding.NONE) && Integer.bitCount(cutLooks) >= BAD_LOOKS;
+    boolean hasFault = isSlow || isCut;
+    pleads =
+        hasFault && !isConvicted && isNoMinorityWith(peers, it -> it.getUnfit() || it.getAiling());
     if (pleads) {
       pleadedNanos = nowNanos;
     }
 
-    if (isSlow && (isConvicted || !hasJustPleaded(nowNanos))) {
-      convict(slow, nowNanos);
+    if (hasFault && (isConvicted || !hasJustPleaded(nowNanos))) {
+      convict(isSlow ? slow : cut, nowNanos);
     } else if (isConvicted
         && slow.equals(Finding.NONE)
-        && isMajorityWith(peers, it -> it.getPleads() || !it.getSlowness().isEmpty())) {
+        && !seemsCut
+        && isNoMinorityWith(peers, it -> it.getUnfit() || it.getPleads())) {
       finding = Finding.NONE;
-    } else if (!finding.equals(Finding.NONE) && Integer.bitCount(doubtfulLooks) >= LOOKS / 2) {
+    } else if (isConvicted
+        && (Integer.bitCount(doubtfulLooks) >= LOOKS / 2 || DatabaseCuts.lasts(finding, own))) {
       wellSinceNanos = nowNanos;
-    } else if (!cut.equals(Finding.NONE)) {
-      convict(cut, nowNanos);
     } else if (nowNanos - wellSinceNanos >= probationNanos) {
       finding = Finding.NONE;
     }
     return finding;
+  }
+
+  /** Its peers hear of that some looks before a verdict, so that no two step down unawares. */
+  boolean isAiling() {
+    return Integer.bitCount(ailingLooks) >= LOOKS / 2;
   }
 
   boolean pleads() {
@@ -114,10 +130,10 @@ final class Judge {
     return pleadedNanos != null && nowNanos - pleadedNanos < AFTER_A_PLEA.toNanos();
   }
 
-  /** Whether this node and those of its peers are most of all. */
-  private static boolean isMajorityWith(List<Figures> peers, Predicate<Figures> counts) {
+  /** Whether this node and those of its peers are half of all, or more. */
+  private static boolean isNoMinorityWith(List<Figures> peers, Predicate<Figures> counts) {
     return peers.size() >= LEAST_PEERS
-        && 2 * (1 + peers.stream().filter(counts).count()) > 1 + peers.size();
+        && 2 * (1 + peers.stream().filter(counts).count()) >= 1 + peers.size();
   }
 
   boolean asksForShares() {

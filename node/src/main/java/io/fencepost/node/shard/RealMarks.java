@@ -28,6 +28,11 @@ record RealMarks(
   }
 
   @Override
+  public boolean metAnothersStamp(Database database) {
+    return node.target(database).markMetAnothersStamp();
+  }
+
+  @Override
   public void change(
       Database database,
       MarkChange change,
@@ -38,7 +43,8 @@ record RealMarks(
         () -> {
           if (mayDeliver.test(database)) {
             node.bringBack(
-                node.call(database, target -> target.mark(change, beforeDelivery)),
+                node.probes.watchMark(
+                    database, node.call(database, target -> target.mark(change, beforeDelivery))),
                 shardThread,
                 answered,
                 failed);

@@ -204,7 +204,7 @@ class FitnessTest {
   }
 
   @Test
-  void aDatabaseCountsOnlyIfAPeerHasHadAnAnswerSinceThisNodeAskedInVain() {
+  void aDatabaseCountsOnlyIfMostPeersHaveHadAnAnswerSinceThisNodeAskedInVain() {
     SimulatedNodes nodes = new SimulatedNodes(1, 3);
     Condition peer = nodes.all.get(1).condition;
     nodes.first.condition.hearOfDatabasesFrom(figures -> figures.putMissedMs("lab", 5_000));
@@ -213,6 +213,10 @@ class FitnessTest {
     assertThat(nodes.first.changes).isEmpty();
 
     peer.hearOfDatabasesFrom(figures -> figures.putAnsweredMs("lab", 100));
+    nodes.pass(5);
+    assertThat(nodes.first.changes).as("With one witness of two").isEmpty();
+
+    nodes.all.get(2).condition.hearOfDatabasesFrom(figures -> figures.putAnsweredMs("lab", 100));
     nodes.pass(60);
     assertThat(nodes.first.changes).containsExactly(DATABASE);
     assertThat(nodes.first.condition.finding().why()).contains("lab");

@@ -119,7 +119,7 @@ final class SimulatedNodes {
   final List<Node> all;
   final Node first;
 
-  private final SplittableRandom random;
+  final SplittableRandom random;
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos));
   private final long startNanos;
@@ -148,7 +148,11 @@ final class SimulatedNodes {
     nowNanos = endNanos;
   }
 
-  private void after(long nanos, Runnable work) {
+  long nowNanos() {
+    return nowNanos;
+  }
+
+  void after(long nanos, Runnable work) {
     events.add(new Event(nowNanos + nanos, work));
   }
 

@@ -226,7 +226,7 @@ public final class JdbcTarget implements StampedTarget {
   @Override
   public CompletableFuture<List<Answer>> apply(List<Write> writes, BooleanSupplier mayLead) {
     if (writes.isEmpty()) {
-      return call(this::touch, EnumSet.of(Usage.NEW), () -> true);
+      return calls.submitProbe(makingTables(this::touch, EnumSet.of(Usage.NEW), () -> true));
     }
     if (writes.get(0).getCanWait()) {
       return backlogPlaces.inTurn(writes.size(), () -> deliver(writes, mayLead));
@@ -499,12 +499,12 @@ public final class JdbcTarget implements StampedTarget {
 
   @Override
   public CompletableFuture<List<ShardMark>> readMarks() {
-    return calls.submit(marks::read);
+    return calls.submitMarks(marks::read);
   }
 
   @Override
   public CompletableFuture<List<ShardMark>> changeMarks(List<MarkChange> changes) {
-    return calls.submit(connection -> marks.change(connection, changes));
+    return calls.submitMarks(connection -> marks.change(connection, changes));
   }
 
   /** The runs are read last, so they include those of any repair whose token a row shows. */
@@ -561,11 +561,15 @@ public final class JdbcTarget implements StampedTarget {
             done -> done ? CompletableFuture.completedFuture(true) : insist(change, sinceNanos));
   }
 
-  /** An empty batch shows that the database is there, and makes a new one's tables. */
+  /**
+   * An empty batch shows that the database is there and allows a commit, and makes a new one's
+   * tables.
+   */
   private List<Answer> touch(Connection connection) throws SQLException {
     strategy.fence().read(connection, List.of(""), false);
     stamps.requireOwn(connection);
     tables.requireMigrated(connection);
+    connection.commit();
     if (!wasTouched) {
       tables.prepareForEvents(connection);
       wasTouched = true;
@@ -587,22 +591,26 @@ public final class JdbcTarget implements StampedTarget {
 
   private <T> CompletableFuture<T> call(
       DatabaseCalls.Work<T> work, Set<Usage> makesFence, BooleanSupplier mayMake) {
-    return calls.submit(
-        connection -> {
-          try {
-            return work.run(connection);
-          } catch (SQLException failure) {
-            if (dialect.troubleOf(failure) != FailureKind.MISSING_TABLE) {
-              throw failure;
-            }
-            connection.rollback();
-            if (!mayMake.getAsBoolean()) {
-              throw tables.refuseMissed(connection, calls.describe(failure));
-            }
-            tables.createMissed(connection, makesFence);
-            return work.run(connection);
-          }
-        });
+    return calls.submit(makingTables(work, makesFence, mayMake));
+  }
+
+  private <T> DatabaseCalls.Work<T> makingTables(
+      DatabaseCalls.Work<T> work, Set<Usage> makesFence, BooleanSupplier mayMake) {
+    return connection -> {
+      try {
+        return work.run(connection);
+      } catch (SQLException failure) {
+        if (dialect.troubleOf(failure) != FailureKind.MISSING_TABLE) {
+          throw failure;
+        }
+        connection.rollback();
+        if (!mayMake.getAsBoolean()) {
+          throw tables.refuseMissed(connection, calls.describe(failure));
+        }
+        tables.createMissed(connection, makesFence);
+        return work.run(connection);
+      }
+    };
   }
 
   private static boolean meetsDeletedKeys(Write write) {

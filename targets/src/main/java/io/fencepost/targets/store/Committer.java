@@ -20,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.rocksdb.RocksDBException;
@@ -39,7 +40,11 @@ final class Committer implements AutoCloseable {
   private static final long HEAP_BYTES_PER_WRITE = 128;
 
   private record Offer(
-      WriteBatch batch, long heapBytes, Consumer<AnswerBatch> reply, Runnable refuse) {}
+      WriteBatch batch,
+      long heapBytes,
+      BooleanSupplier isGone,
+      Consumer<AnswerBatch> reply,
+      Runnable refuse) {}
 
   private interface Work {
     void run() throws Exception;
@@ -63,10 +68,20 @@ final class Committer implements AutoCloseable {
     judge.start();
   }
 
-  /** Returns false, and never replies, if too much is waiting already. */
-  boolean offer(WriteBatch batch, Consumer<AnswerBatch> reply, Runnable refuse) {
+  /**
+   * Returns false, and never replies, if too much is waiting already. An empty batch is a probe,
+   * and goes the way of the marks.
+   *
+   * @param isGone whether the caller has given up. It would count the batch as pending however that
+   *     ended, and offer it again, so the batch is dropped.
+   */
+  boolean offer(
+      WriteBatch batch, BooleanSupplier isGone, Consumer<AnswerBatch> reply, Runnable refuse) {
+    if (batch.getWritesCount() == 0) {
+      return probe(batch, reply, refuse);
+    }
     long heapBytes = batch.getSerializedSize() + HEAP_BYTES_PER_WRITE * batch.getWritesCount();
-    return enqueue(new Offer(batch, heapBytes, reply, refuse));
+    return enqueue(new Offer(batch, heapBytes, isGone, reply, refuse));
   }
 
   /** Marks need no judging, and are synced between two groups. Once closed, it never replies. */
@@ -99,6 +114,15 @@ final class Committer implements AutoCloseable {
     Uninterruptibles.awaitTerminationUninterruptibly(syncer);
   }
 
+  private synchronized boolean probe(
+      WriteBatch batch, Consumer<AnswerBatch> reply, Runnable refuse) {
+    Runnable answer = () -> reply.accept(AnswerBatch.getDefaultInstance());
+    if (!closed) {
+      syncer.execute(() -> (isRefused(batch) ? refuse : answer).run());
+    }
+    return !closed;
+  }
+
   private synchronized boolean enqueue(Offer offer) {
     if (closed || waitingBytes + offer.heapBytes() > MAX_WAITING_BYTES) {
       return false;
@@ -111,17 +135,20 @@ final class Committer implements AutoCloseable {
 
   /** Empty once closed. */
   private synchronized List<Offer> takeGroup() throws InterruptedException {
-    while (waiting.isEmpty() && !closed) {
-      wait();
-    }
     List<Offer> offers = new ArrayList<>();
     long groupBytes = 0;
-    while (!closed && !waiting.isEmpty() && groupBytes < MAX_GROUP_BYTES) {
-      Offer offer = waiting.remove();
-      offers.add(offer);
-      groupBytes += offer.heapBytes();
+    while (!closed && groupBytes < MAX_GROUP_BYTES && (offers.isEmpty() || !waiting.isEmpty())) {
+      Offer offer = waiting.poll();
+      if (offer == null) {
+        wait();
+        continue;
+      }
+      waitingBytes -= offer.heapBytes();
+      if (!offer.isGone().getAsBoolean()) {
+        offers.add(offer);
+        groupBytes += offer.heapBytes();
+      }
     }
-    waitingBytes -= groupBytes;
     return offers;
   }
 
@@ -146,12 +173,16 @@ final class Committer implements AutoCloseable {
 
   private Runnable judge(Offer offer, Group group) {
     WriteBatch batch = offer.batch();
-    if (batch.hasStamp() && !files.bears(batch.getStamp())
-        || batch.hasPause() && !files.bearsPause(batch.getPause())) {
+    if (isRefused(batch)) {
       return offer.refuse();
     }
     AnswerBatch answers = group.judge(batch);
     return () -> offer.reply().accept(answers);
+  }
+
+  private boolean isRefused(WriteBatch batch) {
+    return batch.hasStamp() && !files.bears(batch.getStamp())
+        || batch.hasPause() && !files.bearsPause(batch.getPause());
   }
 
   private void syncAndReply(Group group, List<Runnable> replies)

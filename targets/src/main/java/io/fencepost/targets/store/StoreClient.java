@@ -59,8 +59,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * One connection to a stand-in store. Any thread may call it. Futures complete on a network thread
- * that other stores share, so what follows them must not block.
+ * The way to a stand-in store. Marks and probes each have a connection of their own, so that no
+ * delivery holds them up. Any thread may call it. Futures complete on a network thread that other
+ * stores share, so what follows them must not block.
  *
  * <p>The methods that return no future block, and throw {@link io.grpc.StatusRuntimeException} if
  * the store cannot be reached.
@@ -82,6 +83,8 @@ public final class StoreClient implements StampedTarget {
   private final Optional<FenceStamp> stamp;
   private final int deadlineSeconds;
   private final ManagedChannel channel;
+  private final ManagedChannel forMarks;
+  private final ManagedChannel forProbes;
   private volatile long passedPause;
 
   /** Connects to {@code host:port} on first use. The store need not be up yet. */
@@ -104,7 +107,13 @@ public final class StoreClient implements StampedTarget {
     this.stamp = stamp;
     this.address = address;
     HostAndPort store = StoreAddress.parse(address);
-    channel =
+    channel = open(store, tls);
+    forMarks = open(store, tls);
+    forProbes = open(store, tls);
+  }
+
+  private ManagedChannel open(HostAndPort store, Optional<Tls> tls) {
+    ManagedChannel made =
         NettyChannelBuilder.forAddress(store.getHost(), store.getPort(), GrpcTls.ofCaller(tls))
             .eventLoopGroup(loop)
             .channelType(NioSocketChannel.class)
@@ -115,7 +124,8 @@ public final class StoreClient implements StampedTarget {
             .flowControlWindow(Limits.MAX_MESSAGE_BYTES)
             .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
             .build();
-    watchConnection();
+    watch(made);
+    return made;
   }
 
   /** The writes together must fit in {@link Limits#MAX_MESSAGE_BYTES}. */
@@ -134,7 +144,9 @@ public final class StoreClient implements StampedTarget {
     if (writes.stream().anyMatch(write -> write.getEventsCount() > 0)) {
       return applyWithEvents(batch.build());
     }
-    return this.<AnswerBatch>call((store, answer) -> store.apply(batch.build(), answer))
+    return this.<AnswerBatch>call(
+            writes.isEmpty() ? forProbes : channel,
+            (store, answer) -> store.apply(batch.build(), answer))
         .thenApply(AnswerBatch::getAnswersList);
   }
 
@@ -234,7 +246,7 @@ public final class StoreClient implements StampedTarget {
 
   /** A store of an older version keeps no marks, as if it were restored after each. */
   private CompletableFuture<List<ShardMark>> mark(MarkRequest request) {
-    return this.<ShardMarks>call((store, answer) -> store.mark(request, answer))
+    return this.<ShardMarks>call(forMarks, (store, answer) -> store.mark(request, answer))
         .thenApply(ShardMarks::getMarksList)
         .exceptionallyCompose(
             failure ->
@@ -311,15 +323,25 @@ public final class StoreClient implements StampedTarget {
   /** Fails the calls in flight. */
   @Override
   public void close() {
-    channel.shutdownNow();
+    channels().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private List<ManagedChannel> channels() {
+    return List.of(channel, forMarks, forProbes);
   }
 
   private <T> CompletableFuture<T> call(BiConsumer<StoreGrpc.StoreStub, StreamObserver<T>> method) {
+    return call(channel, method);
+  }
+
+  private <T> CompletableFuture<T> call(
+      ManagedChannel way, BiConsumer<StoreGrpc.StoreStub, StreamObserver<T>> method) {
     CompletableFuture<T> answers = new CompletableFuture<>();
     StreamObserver<T> observer =
         new StreamObserver<>() {
           @Override
           public void onNext(T answer) {
+            forgetFailures();
             answers.complete(answer);
           }
 
@@ -327,7 +349,7 @@ public final class StoreClient implements StampedTarget {
           public void onError(Throwable failure) {
             if (Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
               // After a partition, TCP's own backoff can keep the old connection silent for long.
-              channel.enterIdle();
+              way.enterIdle();
             }
             boolean isAnothers =
                 Status.fromThrowable(failure).getCode() == Status.Code.FAILED_PRECONDITION;
@@ -345,23 +367,32 @@ public final class StoreClient implements StampedTarget {
     loop.execute(
         () ->
             method.accept(
-                StoreGrpc.newStub(channel).withDeadlineAfter(deadlineSeconds, SECONDS), observer));
+                StoreGrpc.newStub(way).withDeadlineAfter(deadlineSeconds, SECONDS), observer));
     return answers;
   }
 
-  /** gRPC would back off for up to two minutes, while the returned store's backlog grows. */
-  private void watchConnection() {
-    ConnectivityState state = channel.getState(/* requestConnection= */ false);
-    if (state == ConnectivityState.TRANSIENT_FAILURE) {
-      loop.schedule(this::reconnect, RECONNECT_MILLIS, MILLISECONDS);
-    } else if (state != ConnectivityState.SHUTDOWN) {
-      channel.notifyWhenStateChanged(state, this::watchConnection);
+  /** The store has answered, so no call may fail at once for an earlier try at connecting. */
+  private void forgetFailures() {
+    for (ManagedChannel way : channels()) {
+      if (way.getState(/* requestConnection= */ false) == ConnectivityState.TRANSIENT_FAILURE) {
+        way.enterIdle();
+      }
     }
   }
 
-  private void reconnect() {
-    channel.resetConnectBackoff();
-    watchConnection();
+  /** gRPC would back off for up to two minutes, while the returned store's backlog grows. */
+  private void watch(ManagedChannel way) {
+    ConnectivityState state = way.getState(/* requestConnection= */ false);
+    if (state == ConnectivityState.TRANSIENT_FAILURE) {
+      loop.schedule(() -> reconnect(way), RECONNECT_MILLIS, MILLISECONDS);
+    } else if (state != ConnectivityState.SHUTDOWN) {
+      way.notifyWhenStateChanged(state, () -> watch(way));
+    }
+  }
+
+  private void reconnect(ManagedChannel way) {
+    way.resetConnectBackoff();
+    watch(way);
   }
 
   private StoreGrpc.StoreBlockingStub blockingStub() {

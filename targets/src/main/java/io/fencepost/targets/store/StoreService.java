@@ -28,12 +28,14 @@ import io.fencepost.protocol.StoredEntities;
 import io.fencepost.protocol.StoredEntity;
 import io.fencepost.protocol.WriteBatch;
 import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Runs on the network thread, and hands whatever touches the disk to another. */
@@ -53,7 +55,8 @@ final class StoreService extends StoreGrpc.StoreImplBase {
 
   @Override
   public void apply(WriteBatch batch, StreamObserver<AnswerBatch> caller) {
-    if (!committer.offer(batch, answers -> answer(caller, answers), () -> refuse(caller))) {
+    BooleanSupplier isGone = ((ServerCallStreamObserver<AnswerBatch>) caller)::isCancelled;
+    if (!committer.offer(batch, isGone, answers -> answer(caller, answers), () -> refuse(caller))) {
       fail(caller, Status.RESOURCE_EXHAUSTED, "Too many writes are waiting. Offer these later.");
     }
   }

@@ -7,6 +7,7 @@ import static io.fencepost.targets.Ownership.assertApplies;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.KeepingKeys;
@@ -17,6 +18,9 @@ import io.fencepost.targets.Targets;
 import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -87,6 +91,37 @@ class MarkSlotsTest extends OnEachServer implements KeepingMarks {
 
       assertThat(replace(successor, mark(0, 1), mark(0, 3))).containsExactly(mark(0, 3));
     }
+  }
+
+  @Test
+  void marksAndProbesPassDeliveriesThatFillEveryConnection() throws SQLException {
+    server.execute("CREATE TABLE charges (token bigint)");
+    server.execute(
+        server.either(
+            """
+            CREATE PROCEDURE book(it bigint) LANGUAGE plpgsql AS $$ BEGIN
+              WHILE NOT pg_try_advisory_xact_lock_shared(4711) LOOP PERFORM pg_sleep(0.02); END LOOP;
+              INSERT INTO charges VALUES (it); END $$""",
+            """
+            CREATE PROCEDURE book(it bigint) BEGIN
+              WHILE IS_FREE_LOCK('gate') = 0 DO DO SLEEP(0.02); END WHILE;
+              INSERT INTO charges VALUES (it); END"""));
+    String options = "{connections: 3, statements: {write: 'CALL book(:token)'}}";
+    Target target = connectAs(owner, server.process().url(), options);
+    assertApplies(target, write("a", 1, 0));
+    List<CompletableFuture<List<Answer>>> deliveries = new ArrayList<>();
+    try (Connection gate = server.process().connectAsAdmin()) {
+      Sql.run(gate, server.either("SELECT pg_advisory_lock(4711)", "DO GET_LOCK('gate', 60)"));
+      for (int token = 2; token < 12; token++) {
+        deliveries.add(target.apply(List.of(write("patient/" + token, token, 0))));
+      }
+
+      assertThat(put(target, mark(0, 1))).containsExactly(mark(0, 1));
+      assertThat(target.marks().join()).containsExactly(mark(0, 1));
+      assertThat(target.apply(List.of()).join()).isEmpty();
+      assertThat(deliveries).noneMatch(CompletableFuture::isDone);
+    }
+    deliveries.forEach(it -> it.exceptionally(late -> List.of()).join());
   }
 
   private Target connectAs(FenceOwner as, String url, String options) {

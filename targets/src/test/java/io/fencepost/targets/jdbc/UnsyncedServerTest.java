@@ -47,6 +47,7 @@ class UnsyncedServerTest extends OnEachServer {
     setSyncing(false);
 
     for (Target target : List.of(open, connect(CHARGING))) {
+      assertIsDownFor(target, List.of());
       assertIsDownFor(target, List.of(write("a", 2, 1)));
       assertIsDownFor(target, List.of(write("a", 1, 0)));
       assertIsDownFor(target, List.of(write("b", 3, 0), write("c", 4, 0)));

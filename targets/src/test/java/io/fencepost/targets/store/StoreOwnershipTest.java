@@ -62,7 +62,10 @@ class StoreOwnershipTest implements Ownership {
       committer.betweenGroups(
           () -> {
             committer.offer(
-                batch, it -> outcome.complete("judged"), () -> outcome.complete("refused"));
+                batch,
+                () -> false,
+                it -> outcome.complete("judged"),
+                () -> outcome.complete("refused"));
             return files.stamp(takeOver);
           });
 

@@ -6,6 +6,7 @@ import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Figures;
 import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.ReplicaReport;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,23 +19,34 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Notices a database that is down while it gets no updates. A courier learns of an outage only from
- * a delivery, so the node itself asks each database that has been quiet for a while. Thread-safe.
+ * a delivery, so the node itself asks each database that has taken no mark for a while. Neither
+ * marks nor probes wait behind deliveries, so their times say how the database answers this node.
+ * Thread-safe.
  */
 public final class DatabaseProbes {
-  static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A single failure may be that of a connection which the server had closed. */
   static final long FAILING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** After an outage, one node's calls may hang for this much longer than another's. */
-  static final long STRAGGLING_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** For so long, a node tells its peers that it has had to wait too. */
+  static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A refusal takes no time, but says as much against a database as a wait of this length. */
+  private static final long REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** What a probe gives that has left the database in peace. It shows no peer to be cut off. */
   public static final Object NOT_ASKED = new Object();
 
+  private record Wait(long nanos, long endedNanos) {}
+
   private final class Contact {
     private final String name;
-    private long answeredNanos = nanoClock.getAsLong();
+
+    /** When it last answered a mark or a probe, and when that was sent. */
+    private long tookNanos = nanoClock.getAsLong();
+
+    private long tookSentNanos = tookNanos;
     private boolean probing;
     private @Nullable Long failingSinceNanos;
     private String outage = "";
@@ -42,26 +54,49 @@ public final class DatabaseProbes {
     /** When the first probe since the last answer was sent. */
     private @Nullable Long askedNanos;
 
-    private long missedNanos = answeredNanos - STRAGGLING_NANOS;
+    /** The longest is first. One that a later one has outdone is dropped. */
+    private final ArrayDeque<Wait> waits = new ArrayDeque<>();
+
+    /** When each mark that is under way was sent, oldest first. */
+    private final ArrayDeque<Long> marksSentNanos = new ArrayDeque<>();
+
     private boolean hasAnswered;
+    private boolean isLeftInPeace;
 
     Contact(String name) {
       this.name = name;
     }
 
     synchronized void answered() {
-      answeredNanos = nanoClock.getAsLong();
-      if (isMissed()) {
-        missedNanos = answeredNanos;
-      }
+      noteWait(unansweredNanos());
       askedNanos = null;
-      hasAnswered = true;
-      failingSinceNanos = null;
-      outage = "";
+    }
+
+    synchronized long beginMark() {
+      marksSentNanos.add(nanoClock.getAsLong());
+      return marksSentNanos.getLast();
+    }
+
+    synchronized void endMark(long sentNanos, boolean isAnswered) {
+      marksSentNanos.remove(sentNanos);
+      end(sentNanos, isAnswered);
+    }
+
+    private void end(long sentNanos, boolean isAnswered) {
+      noteWait(Math.max(nanoClock.getAsLong() - sentNanos, isAnswered ? 0 : REFUSAL_NANOS));
+      if (isAnswered) {
+        answered();
+        tookNanos = nanoClock.getAsLong();
+        tookSentNanos = sentNanos;
+        hasAnswered = true;
+        isLeftInPeace = false;
+        failingSinceNanos = null;
+        outage = "";
+      }
     }
 
     synchronized boolean beginProbe() {
-      boolean due = !probing && nanoClock.getAsLong() - answeredNanos >= QUIET_NANOS;
+      boolean due = !probing && nanoClock.getAsLong() - tookNanos >= QUIET_NANOS;
       probing |= due;
       if (due && askedNanos == null) {
         askedNanos = nanoClock.getAsLong();
@@ -72,15 +107,22 @@ public final class DatabaseProbes {
     synchronized void endProbe(
         long sentNanos, @Nullable Object answer, @Nullable Throwable failure) {
       probing = false;
-      if (failure == null) {
-        answered();
-        hasAnswered = !NOT_ASKED.equals(answer);
-      } else if (answeredNanos - sentNanos < 0) {
+      end(sentNanos, /* isAnswered= */ failure == null);
+      isLeftInPeace = NOT_ASKED.equals(answer);
+      hasAnswered &= !isLeftInPeace;
+      if (failure != null && tookNanos - sentNanos < 0) {
         long sinceNanos = failingSinceNanos == null ? sentNanos : failingSinceNanos;
         failingSinceNanos = sinceNanos;
         if (nanoClock.getAsLong() - sinceNanos >= FAILING_NANOS) {
           outage = RealPorts.describe(failure);
         }
+      }
+    }
+
+    private void noteWait(long nanos) {
+      if (nanos >= FAILING_NANOS) {
+        waits.removeIf(it -> it.nanos() <= nanos);
+        waits.add(new Wait(nanos, nanoClock.getAsLong()));
       }
     }
 
@@ -101,8 +143,17 @@ public final class DatabaseProbes {
       // A process's first call may take seconds to load its code.
       if (isMissed() && (hasAnswered || failingSinceNanos != null)) {
         figures.putMissedMs(name, millis(unansweredNanos()));
-      } else if (hasAnswered && nowNanos - missedNanos >= STRAGGLING_NANOS) {
-        figures.putAnsweredMs(name, millis(nowNanos - answeredNanos));
+      } else if (hasAnswered) {
+        figures.putAnsweredMs(name, millis(nowNanos - tookSentNanos));
+      } else if (isLeftInPeace) {
+        figures.addUnasked(name);
+      }
+      if (!marksSentNanos.isEmpty()) {
+        noteWait(nowNanos - marksSentNanos.getFirst());
+      }
+      waits.removeIf(it -> nowNanos - it.endedNanos() >= REMEMBERED_NANOS);
+      if (!waits.isEmpty()) {
+        figures.putWaitedMs(name, millis(waits.getFirst().nanos()));
       }
     }
 
@@ -118,12 +169,23 @@ public final class DatabaseProbes {
     this.nanoClock = nanoClock;
   }
 
-  /** The database has answered some call, which spares it a probe. */
+  /** The database has answered some call. So it is within reach, but may still take no writes. */
   public void answered(Database database) {
     Contact contact = contacts.get(database.getId());
     if (contact != null) {
       contact.answered();
     }
+  }
+
+  /** For a mark that was sent just now. If it is answered, that spares the database a probe. */
+  public <T> CompletableFuture<T> watchMark(Database database, CompletableFuture<T> mark) {
+    Contact contact = contacts.get(database.getId());
+    if (contact == null) {
+      return mark;
+    }
+    long sentNanos = contact.beginMark();
+    return mark.whenComplete(
+        (held, failure) -> contact.endMark(sentNanos, /* isAnswered= */ failure == null));
   }
 
   /**

@@ -56,20 +56,33 @@ class DatabaseProbesTest {
   }
 
   @Test
-  void aDatabaseThatAnswersOtherCallsIsNotProbed() {
+  void aDatabaseThatTakesMarksIsNotProbed() {
     for (int second = 0; second < 10; second++) {
-      probes.answered(LAB);
-      pass(1);
+      nowNanos += 500_000_000;
+      takeMark();
+      pass(0);
     }
 
     assertThat(sent).isEmpty();
   }
 
   @Test
-  void aProbeThatAnAnswerHasOvertakenSaysNothing() {
+  void aDatabaseThatAnswersOnlyReadsIsDownButNotMissed() {
+    for (int second = 0; second < 3; second++) {
+      pass(1);
+      failLastProbe();
+      probes.answered(LAB);
+    }
+
+    assertThat(shown(State.UP).getState()).isEqualTo(State.DOWN);
+    assertThat(probes.misses(LAB)).isFalse();
+  }
+
+  @Test
+  void aProbeThatAMarkHasOvertakenSaysNothing() {
     pass(2);
     pass(5);
-    probes.answered(LAB);
+    takeMark();
     pass(5);
     failLastProbe();
 
@@ -77,9 +90,9 @@ class DatabaseProbesTest {
   }
 
   @Test
-  void aNodeThatHasLatelyMissedADatabaseItselfIsNoWitnessAgainstAnother() {
-    probes.answered(LAB);
-    assertThat(figures().getAnsweredMsMap()).containsOnlyKeys("lab");
+  void aNodeSaysForAWhileHowLongItHasHadToWaitItself() {
+    takeMark();
+    assertThat(figures()).isEqualTo(Figures.newBuilder().putAnsweredMs("lab", 0).build());
 
     pass(2);
     pass(3);
@@ -87,10 +100,16 @@ class DatabaseProbesTest {
     assertThat(probes.misses(LAB)).isTrue();
 
     sent.get(0).complete(null);
-    assertThat(figures()).isEqualTo(Figures.getDefaultInstance());
-    nowNanos += DatabaseProbes.STRAGGLING_NANOS;
-    probes.answered(LAB);
-    assertThat(figures().getAnsweredMsMap()).containsEntry("lab", 0);
+    assertThat(figures())
+        .isEqualTo(
+            Figures.newBuilder().putAnsweredMs("lab", 3_000).putWaitedMs("lab", 3_000).build());
+    nowNanos += DatabaseProbes.REMEMBERED_NANOS;
+    takeMark();
+    assertThat(figures()).isEqualTo(Figures.newBuilder().putAnsweredMs("lab", 0).build());
+  }
+
+  private void takeMark() {
+    probes.watchMark(LAB, CompletableFuture.completedFuture(true)).join();
   }
 
   private Figures figures() {

@@ -20,11 +20,21 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Runs each call on one of the database's own threads, with a connection and a deadline. */
+/**
+ * Runs each call on one of the database's own threads, with a connection and a deadline. Marks and
+ * probes have threads of their own, and the other calls leave them a connection, so that no load of
+ * this node's makes the database seem silent.
+ */
 public final class DatabaseCalls implements AutoCloseable {
   public static final int DEADLINE_SECONDS = 10;
   private static final int DEFAULT_CONNECTIONS = 8;
   private static final int MAX_WAITING = 1_024;
+
+  /** With fewer connections, a backlog would have the only one that live updates could use. */
+  private static final int LEAST_TO_LEAVE_ONE = 3;
+
+  /** A change, which may hang, and a read. */
+  private static final int MARKS_AT_ONCE = 2;
 
   /** It is run again if its connection is lost, so it must be safe to repeat. */
   public interface Work<T> {
@@ -47,7 +57,10 @@ public final class DatabaseCalls implements AutoCloseable {
 
   private final Dialect dialect;
   private final ConnectionPool connections;
+  private final int size;
   private final ThreadPoolExecutor threads;
+  private final ThreadPoolExecutor forMarks;
+  private final ThreadPoolExecutor forProbes;
 
   /** The calls of the {@link SecondConnection}, unless these are those. */
   private final Optional<DatabaseCalls> beside;
@@ -72,7 +85,14 @@ public final class DatabaseCalls implements AutoCloseable {
     this.dialect = dialect;
     this.beside = beside;
     connections = new ConnectionPool(logins, size);
-    threads =
+    this.size = size;
+    threads = threadsFor(name, size < LEAST_TO_LEAVE_ONE ? size : size - 1);
+    forMarks = threadsFor(name + "-marks", MARKS_AT_ONCE);
+    forProbes = threadsFor(name + "-probes", 1);
+  }
+
+  private static ThreadPoolExecutor threadsFor(String name, int size) {
+    ThreadPoolExecutor threads =
         new ThreadPoolExecutor(
             size,
             size,
@@ -84,6 +104,7 @@ public final class DatabaseCalls implements AutoCloseable {
                 .setDaemon(true)
                 .build());
     threads.allowCoreThreadTimeOut(true);
+    return threads;
   }
 
   /** Where the second connection is in regular use, it is one of those that are allowed. */
@@ -95,15 +116,27 @@ public final class DatabaseCalls implements AutoCloseable {
   }
 
   public int connections() {
-    return threads.getMaximumPoolSize();
+    return size;
   }
 
   /** A failure has no cause attached, and a message that is safe to log. */
   public <T> CompletableFuture<T> submit(Work<T> work) {
+    return submitTo(threads, work);
+  }
+
+  public <T> CompletableFuture<T> submitMarks(Work<T> work) {
+    return submitTo(forMarks, work);
+  }
+
+  public <T> CompletableFuture<T> submitProbe(Work<T> work) {
+    return submitTo(forProbes, work);
+  }
+
+  private <T> CompletableFuture<T> submitTo(ThreadPoolExecutor lane, Work<T> work) {
     CompletableFuture<T> call =
         new CompletableFuture<T>().orTimeout(DEADLINE_SECONDS, TimeUnit.SECONDS);
     try {
-      threads.execute(() -> run(work, call));
+      lane.execute(() -> run(work, call));
     } catch (RejectedExecutionException full) {
       call.completeExceptionally(new SQLException("Too many calls are waiting for the database."));
     }
@@ -142,6 +175,8 @@ public final class DatabaseCalls implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdown();
+    forMarks.shutdown();
+    forProbes.shutdown();
     inBackground(connections::close);
     beside.ifPresent(DatabaseCalls::close);
   }
