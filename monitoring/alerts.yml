@@ -158,7 +158,7 @@ groups:
         expr: max by (database) (fencepost_queue_restore_alarm) == 1
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.database }} lacks updates that it once confirmed. Verify it, and resync it."
+          summary: "{{ $labels.database }} lacks updates that it once confirmed. Rewind it, verify it, and then resync it."
           runbook: docs/recovery.md#a-database-was-restored-from-a-backup
       - alert: FencepostFenceTableMissing
         expr: max by (database) (fencepost_fence_missing) == 1

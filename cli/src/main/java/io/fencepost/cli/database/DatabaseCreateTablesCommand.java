@@ -23,8 +23,8 @@ import picocli.CommandLine.Parameters;
       "A fence table that was only renamed, or can be restored together with its data, should be"
           + " put back instead: deliveries then go on by themselves, and nothing is skipped.",
       "Otherwise pause the database, run this, give the new table its triggers and rights again,"
-          + " run `fencepost database resync`, and resume it. Give the resync"
-          + " --only-fence-lost if the database has lost none of its data."
+          + " run `fencepost database resync --only-fence-lost`, and resume it. If the database has"
+          + " lost data too, run `rewind` and then `resync` instead, both with --data-went-back."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:The tables are there.", "1:The check found a problem."},
@@ -58,7 +58,7 @@ final class DatabaseCreateTablesCommand implements Callable<Integer> {
       throw new IllegalStateException("The check of " + name + " found a problem.");
     }
     System.err.printf(
-        "%1$s has its tables. Now run `fencepost database resync %1$s`, with --only-fence-lost if it has lost none of its data, and otherwise with --data-went-back.%n",
+        "%1$s has its tables. If it has lost none of its data, now run `fencepost database resync %1$s --only-fence-lost`. Otherwise run `fencepost database rewind %1$s` and then the resync, both with --data-went-back.%n",
         name);
     return ExitCode.OK;
   }

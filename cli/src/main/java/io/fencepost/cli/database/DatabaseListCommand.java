@@ -35,7 +35,7 @@ final class DatabaseListCommand implements Callable<Integer> {
     for (ClusterStatus.Database database : status.databases()) {
       if (database.wentBack()) {
         System.out.printf(
-            "%n%1$s lacks updates that it once confirmed. Run `fencepost database resync %1$s`.%n",
+            "%n%1$s lacks updates that it once confirmed. Begin with `fencepost database rewind %1$s`, and then run `fencepost database resync %1$s`.%n",
             database.name());
       }
     }

@@ -47,7 +47,7 @@ import picocli.CommandLine.Parameters;
     })
 final class DatabaseRemoveCommand implements Callable<Integer> {
   private static final String LACKS =
-      "%1$s lacks updates whose only copy is in the records. %2$s Run `fencepost database resync %1$s` first, or give --discard-backlog to lose them.";
+      "%1$s lacks updates whose only copy is in the records. %2$s First run `fencepost database rewind %1$s` and then `fencepost database resync %1$s`, or give --discard-backlog to lose them.";
   private static final String AHEAD =
       "%1$s has tokens that were never committed, so it may not hold what the records do. %2$s Look at what `fencepost database verify %1$s` lists as ahead, and give --discard-backlog to lose the records' side.";
   private static final String GIVEN_UP =

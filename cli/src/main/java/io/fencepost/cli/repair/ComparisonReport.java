@@ -169,7 +169,7 @@ record ComparisonReport(
       case PARKED ->
           "their updates are held back; see `fencepost database parked " + database + "`";
       case GIVEN_UP -> "an operator gave their latest update up; left alone";
-      case BEHIND -> "the database lacks updates that it once confirmed; resync restores them";
+      case BEHIND -> "the database lacks updates that it once confirmed; rewind, and then resync";
       case DIFFERENT ->
           "the right token with another value, as after a write around Fencepost; see `fencepost database reconcile`, or resync with --replace-changed";
       case UNCHECKED ->

@@ -157,7 +157,7 @@ public final class DatabaseParkedCommand implements Callable<Integer> {
     }
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.UNDECIDED)) {
       System.err.printf(
-          "Look in the database for the effect of each undecided update. If it is there, keep it from running again with `fencepost database give-up %1$s ENTITY`. If not, run `fencepost database retry %1$s ENTITY --undecided`. If the whole database went back, `fencepost database resync %1$s --data-went-back` runs them all.%n",
+          "Look in the database for the effect of each undecided update. If it is there, keep it from running again with `fencepost database give-up %1$s ENTITY`. If not, run `fencepost database retry %1$s ENTITY --undecided`. If the whole database went back, rewind it first, and `fencepost database resync %1$s --data-went-back` runs them all.%n",
           name);
     }
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.CONFLICT)) {
@@ -167,7 +167,7 @@ public final class DatabaseParkedCommand implements Callable<Integer> {
     }
     if (chains.stream().anyMatch(it -> it.getReason() == ParkedChain.Reason.DATABASE_BEHIND)) {
       System.err.printf(
-          "For what the database has lost, run `fencepost database resync %s`.%n", name);
+          "For what the database has lost, begin with `fencepost database rewind %s`.%n", name);
     } else if (!chains.isEmpty()
         && chains.stream().allMatch(it -> it.getReason() == ParkedChain.Reason.FAILING)) {
       System.err.println(

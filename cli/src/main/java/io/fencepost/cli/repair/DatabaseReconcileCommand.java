@@ -1,5 +1,6 @@
 package io.fencepost.cli.repair;
 
+import io.fencepost.protocol.ComparedEntity.Standing;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
@@ -105,6 +106,7 @@ public final class DatabaseReconcileCommand implements Callable<Integer> {
 
   @Mixin private ClientOptions client;
   @Mixin private Question question;
+  @Mixin private RewindFirst rewindFirst;
 
   @Parameters(index = "0", paramLabel = "NAME")
   private String name;
@@ -201,6 +203,7 @@ public final class DatabaseReconcileCommand implements Callable<Integer> {
     if (decision == null) {
       return ExitCode.OK;
     }
+    requireRewound(calls, List.of(found));
     requireVersion(fencepost.get(one, client.options()));
     Map<String, String> unsettled = settle(calls, work, decision, List.of(one));
     if (work.hasRefused(one)) {
@@ -213,6 +216,16 @@ public final class DatabaseReconcileCommand implements Callable<Integer> {
     printLosses(calls, loss -> loss.getEntity().equals(one));
     System.err.printf("%s is reconciled. What it replaced is printed above.%n", one);
     return ExitCode.OK;
+  }
+
+  /** A row that has lost its token looks like one that was never adopted. */
+  private void requireRewound(ComparisonCalls calls, List<ComparedEntity> chosen)
+      throws InterruptedException {
+    if (chosen.stream().anyMatch(it -> it.getStanding() == Standing.BEHIND)
+        || chosen.stream().anyMatch(it -> it.getStanding() == Standing.UNADOPTED)
+            && !calls.alarms(name).isEmpty()) {
+      rewindFirst.require(calls, name);
+    }
   }
 
   private int reconcileAll(ComparisonCalls calls, Reconciliation work, Set<Reason> reasons)
@@ -236,6 +249,7 @@ public final class DatabaseReconcileCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "Nothing was changed: this database gives no values back, so its rows cannot be kept.");
       }
+      requireRewound(calls, chosen);
       question.confirm(consequenceOf(decision));
     }
     for (List<String> some : Lists.partition(entities, Comparer.MAX_RECONCILED)) {

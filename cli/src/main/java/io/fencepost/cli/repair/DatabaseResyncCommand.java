@@ -14,6 +14,8 @@ import picocli.CommandLine.Option;
     description = {
       "Brings a database that was restored from an old backup, or emptied, to the current state,"
           + " deletions included, while updates go on.",
+      "Run `database rewind` first, which brings back the lost updates themselves. This refuses"
+          + " while that would send anything.",
       "Every update that is still queued is delivered, once and in order, unless you pass over it"
           + " with --deletions skip, or it is undecided. THOSE THAT THE DATABASE"
           + " CONFIRMED AND THEN LOST DO NOT COME BACK, but only the state that they led to. They"
@@ -25,7 +27,7 @@ import picocli.CommandLine.Option;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:The database now agrees with the coordinator, and has lost no update.",
-      "1:It could not be finished, or this database cannot be resynced.",
+      "1:It could not be finished, a rewind must come first, or this database cannot be resynced.",
       "2:The command line is wrong.",
       "3:Some entities still differ.",
       "4:Nothing else is wrong, but updates that the database had refused have still not arrived.",
@@ -43,6 +45,7 @@ public final class DatabaseResyncCommand implements Callable<Integer> {
   }
 
   @Mixin private Verification verification;
+  @Mixin private RewindFirst rewindFirst;
 
   // It helps to find the cause of a refusal. It is off because a patient's data may end in a
   // terminal or a log. Give it where that data may be seen. No gain was measured, and it has no
@@ -95,7 +98,8 @@ public final class DatabaseResyncCommand implements Callable<Integer> {
       description =
           "Says that the database's data went back together with its fence, as in a restore or a"
               + " fail-over. Queued updates that may have arrived before that are then run. Without"
-              + " it, those whose second run would show are parked as undecided.")
+              + " it, those whose second run would show are parked as undecided, and a loss that no"
+              + " row shows is listed as unsure.")
   private boolean dataWentBack;
 
   @Override
@@ -112,11 +116,12 @@ public final class DatabaseResyncCommand implements Callable<Integer> {
     }
     return verification.resync(
         withMessages,
-        dataWentBack,
+        rewindFirst,
         CompareRequest.newBuilder()
             .setReplaceUnadopted(replaceUnadopted)
             .setReplaceChanged(replaceChanged)
             .setDeletions(decided)
+            .setDataWentBack(dataWentBack)
             .setOnlyFenceLost(onlyFenceLost));
   }
 }

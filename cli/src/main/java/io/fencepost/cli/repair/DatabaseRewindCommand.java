@@ -88,21 +88,7 @@ public final class DatabaseRewindCommand implements Callable<Integer> {
   }
 
   private int list(ComparisonCalls calls) throws InterruptedException {
-    long id = IDS.nextLong();
-    // All shards search at once, though their results are taken in turn.
-    for (ClusterStatus.Shard shard : calls.status().shards()) {
-      ask(calls, shard.range().from(), id);
-    }
-    List<RewindPreview> previews = new ArrayList<>();
-    for (long hash = 0; hash < KeyHash.SPACE; ) {
-      RewindPreview preview = ask(calls, hash, id);
-      if (preview.getDone()) {
-        previews.add(preview);
-        hash = preview.getUntilHash();
-      } else {
-        waitFor(preview.getTrouble());
-      }
-    }
+    List<RewindPreview> previews = new RewindPreviews(calls, name).ofAllShards(this::waitFor);
     print(previews);
     boolean isComplete = previews.stream().allMatch(it -> it.getLack().getComplete());
     if (!isComplete) {
@@ -115,12 +101,6 @@ public final class DatabaseRewindCommand implements Callable<Integer> {
           .forEach(node -> System.out.printf("%s did not answer, and may keep more.%n", node));
     }
     return isComplete ? ExitCode.OK : INCOMPLETE;
-  }
-
-  private RewindPreview ask(ComparisonCalls calls, long hash, long id) throws InterruptedException {
-    PreviewRewindRequest request =
-        PreviewRewindRequest.newBuilder().setDatabase(name).setFromHash(hash).setId(id).build();
-    return calls.persist(() -> calls.leaderOf(hash).previewRewind(request), why -> {});
   }
 
   private void print(List<RewindPreview> previews) {

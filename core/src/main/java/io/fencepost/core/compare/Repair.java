@@ -53,7 +53,7 @@ public record Repair(
       if (after >= loss.getThrough()) {
         continue;
       } else if (loss.getCause() == Loss.Cause.WENT_BACK) {
-        trace.addLost(run);
+        trace.addLost(run.setUnsure(loss.getUnsure()));
       } else {
         // A cluster that has forgotten the repair may yet deliver what lies beyond its write.
         run.setUnsure(loss.getUnsure() || loss.getThrough() > carrier);

@@ -50,7 +50,7 @@ public record RepairAttempt(Database database, List<Repair> repairs, long number
         open.accept(repair.pair());
       }
       if (answer.getVerdict() == Verdict.APPLIED) {
-        repair.losses().forEach(it -> controls.next().addLosses(noted(it)));
+        repair.losses().forEach(it -> controls.next().addLosses(repaired(it)));
         repair
             .resumption()
             .ifPresent(it -> controls.next().addResumptions(it).setRetryResumed(true));
@@ -62,6 +62,10 @@ public record RepairAttempt(Database database, List<Repair> repairs, long number
       }
     }
     return controls.all;
+  }
+
+  private Loss.Builder repaired(Loss loss) {
+    return noted(loss).setRepaired(loss.getUnsure() && loss.getCause() == Loss.Cause.WENT_BACK);
   }
 
   private Loss.Builder noted(Loss loss) {

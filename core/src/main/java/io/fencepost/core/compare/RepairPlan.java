@@ -202,6 +202,10 @@ record RepairPlan(Pair pair, NextUpdate next, Database database, CompareRequest 
 
   /** An operator's word that only the fence was lost counts unless the row shows otherwise. */
   boolean hasLostOnlyItsToken() {
+    return word.getOnlyFenceLost() && wentBack() && !showsThatDataWentBack();
+  }
+
+  private boolean showsThatDataWentBack() {
     Expected expected = pair.expected;
     boolean hadRow = pair.hasQueued() ? expected.awaitsChange() : !expected.value().isEmpty();
     Optional<ByteString> part =
@@ -210,10 +214,13 @@ record RepairPlan(Pair pair, NextUpdate next, Database database, CompareRequest 
         pair.row.getSince() == Since.UNCHANGED
             && pair.held() < expected.valueToken()
             && part.filter(it -> !pair.holds(it)).isPresent();
-    return word.getOnlyFenceLost()
-        && wentBack()
-        && !(hadRow && pair.holds(ByteString.EMPTY))
-        && !hasOlderRow;
+    return (hadRow && pair.holds(ByteString.EMPTY)) || hasOlderRow;
+  }
+
+  /** A lower token speaks only of the fence, unless a stand-in store keeps that with the data. */
+  private boolean isLossCertain() {
+    boolean hasFenceApart = database.getAddress().startsWith("jdbc:");
+    return word.getDataWentBack() || !hasFenceApart || showsThatDataWentBack();
   }
 
   private boolean wentBack() {
@@ -223,7 +230,10 @@ record RepairPlan(Pair pair, NextUpdate next, Database database, CompareRequest 
   private List<Loss> losses(Passed passed) {
     List<Loss> losses = new ArrayList<>();
     if (wentBack() && !hasLostOnlyItsToken()) {
-      losses.add(loss(Loss.Cause.WENT_BACK, pair.held(), pair.expected.confirmed()).build());
+      losses.add(
+          loss(Loss.Cause.WENT_BACK, pair.held(), pair.expected.confirmed())
+              .setUnsure(!isLossCertain())
+              .build());
     }
     for (Passed run : passed.runs().toList()) {
       losses.add(

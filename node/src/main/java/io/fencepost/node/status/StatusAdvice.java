@@ -134,7 +134,7 @@ final class StatusAdvice {
 
   void fenceIsMissing(String database) {
     alarms.add(
-        "The fence table of %1$s is missing or was emptied, so its updates are kept for it. Put the table back if you can. If it is lost, or a backup from before it was restored, pause the database, run `fencepost database create-tables %1$s` and then `fencepost database resync %1$s` (with --only-fence-lost if no data was lost), and resume it."
+        "The fence table of %1$s is missing or was emptied, so its updates are kept for it. Put the table back if you can. If it is lost, or a backup from before it was restored, pause the database, run `fencepost database create-tables %1$s` and then `fencepost database resync %1$s` (with --only-fence-lost if no data was lost, and otherwise after `fencepost database rewind %1$s`), and resume it."
             .formatted(database));
   }
 
@@ -368,7 +368,7 @@ final class StatusAdvice {
     }
     if (hasChain(database, ParkedChain.Reason.UNDECIDED)) {
       alarms.add(
-          "%1$s may have taken updates whose tokens its fence has lost, such as those of %2$s. They are parked, so that none takes effect twice. If its data went back too, `fencepost database resync %1$s --data-went-back` runs them. If it has lost no data, give --only-fence-lost instead.%3$s"
+          "%1$s may have taken updates whose tokens its fence has lost, such as those of %2$s. They are parked, so that none takes effect twice. If its data went back too, rewind it first, and `fencepost database resync %1$s --data-went-back` runs the rest. If it has lost no data, give --only-fence-lost instead.%3$s"
               .formatted(
                   database.name(), firstNames(database, ParkedChain.Reason.UNDECIDED), advice));
     }

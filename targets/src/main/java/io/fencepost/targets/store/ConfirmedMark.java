@@ -33,7 +33,7 @@ final class ConfirmedMark implements AutoCloseable {
         && mark.getLong(0) == ~mark.getLong(Long.BYTES)
         && mark.getLong(0) > recovered) {
       throw new IOException(
-          "The store's files are damaged, and lack writes that it has confirmed. To start without those, delete %s. Then run `fencepost database resync`."
+          "The store's files are damaged, and lack writes that it has confirmed. To start without those, delete %s. Then run `fencepost database rewind` and `fencepost database resync`."
               .formatted(file));
     }
   }
