@@ -1,5 +1,6 @@
 package io.fencepost.core;
 
+import io.fencepost.protocol.HeldRow.Since;
 import static io.fencepost.core.Requests.PATIENT;
 import static io.fencepost.core.Requests.commit;
 import static io.fencepost.core.Requests.lock;
@@ -21,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A lock that waits for a database goes by the row wherever no token vouches for that. */
+/** A lock that waits for a database goes by the row wherever a token cannot vouch for that. */
 class AwaitedRowTest {
   private static final String MAPPED = "columns { table: 't' fields { key: 'a' value: 'a' } }";
 
@@ -55,6 +56,24 @@ class AwaitedRowTest {
     assertThat(isGranted()).as("After a resync").isTrue();
     write("2");
     assertThat(isGranted()).as("After an update").isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {MAPPED, "statements { write: 'CALL put(:value)' read: 'SELECT 1' }"})
+  void aTokenIsNotEnoughForARowThatWentBackWithoutIt(String options) throws ParseException {
+    shard.showAppliedTokens();
+    describeAs(options);
+    shard.restartWithFoundingList();
+    write("2");
+    shard.showValue("1");
+    shard.showSince(Since.CHANGED);
+    assertThat(isGranted()).as("Over an older row").isFalse();
+
+    shard.showSince(Since.UNCHANGED);
+    assertThat(isGranted()).as("Over what the columns have made of the part").isTrue();
+    shard.showValue("2");
+    shard.showSince(Since.CHANGED);
+    assertThat(isGranted()).as("Over a row that holds the part, whoever wrote it").isTrue();
   }
 
   @ParameterizedTest

@@ -107,6 +107,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private final Map<List<String>, Long> appliedTokens = new HashMap<>();
   private Shard shard;
   private @Nullable ByteString readValue;
+  private HeldRow.Since readSince = HeldRow.Since.SINCE_UNSPECIFIED;
   private String troublesome = "";
   private Answer usualAnswer = Answer.newBuilder().setVerdict(Answer.Verdict.APPLIED).build();
   private long nowNanos;
@@ -502,6 +503,11 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     readValue = ByteString.copyFromUtf8(json);
   }
 
+  /** As a database that keeps digests says of the row that it shows. */
+  void showSince(HeldRow.Since since) {
+    readSince = since;
+  }
+
   void refuseReadsOfMoreThan(int values) {
     valuesThatFit = values;
   }
@@ -593,7 +599,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
       long applied = appliedTokens.getOrDefault(List.of(database.getName(), entity), 0L);
       long token = readToken < 0 ? applied : readToken;
       HeldRow.Builder row = HeldRow.newBuilder().setEntity(entity).setToken(token);
-      rows.add((withValues && readValue != null ? row.setValue(readValue) : row).build());
+      rows.add((withValues && readValue != null ? row.setValue(readValue).setSince(readSince) : row).build());
     }
     if (withValues && entities.size() > valuesThatFit) {
       tasks.add(() -> failed.accept("The rows are too large for one read"));

@@ -57,16 +57,22 @@ final class Verification {
     }
   }
 
-  int resync(boolean withMessages, boolean dataWentBack, CompareRequest.Builder choices)
+  int resync(boolean withMessages, RewindFirst rewindFirst, CompareRequest.Builder choices)
       throws InterruptedException, ExecutionException {
     try (ComparisonCalls calls = connect();
         Sweep sweep = new Sweep(calls, name, mostPerSecond)) {
       calls.requireRepairable(name);
+      boolean dataWentBack = choices.getDataWentBack();
       boolean hasNoWord = !dataWentBack && !choices.getOnlyFenceLost();
+      if (hasNoWord) {
+        requireNoneUndecided(calls.queue(name));
+      }
       if (choices.getOnlyFenceLost()) {
         calls.control(name, QueueControl.newBuilder().setFenceWentBack(true).build());
-      } else if (hasNoWord) {
-        requireNoneUndecided(calls.queue(name));
+      } else {
+        rewindFirst.require(calls, name);
+      }
+      if (hasNoWord) {
         doubtRepeats(calls);
       }
       Tally restoring =

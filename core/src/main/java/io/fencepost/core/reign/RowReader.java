@@ -16,7 +16,11 @@ final class RowReader {
   private static final long RETRY_MILLIS = 250;
   private static final int MAX_CALLS = 2;
   private static final int MAX_TOKENS = 1_000;
-  private static final int MAX_VALUES = 16;
+  private static final int FIRST_VALUES = 16;
+  private static final int MAX_VALUES = 256;
+
+  /** Well below what a target refuses to read in one call. */
+  private static final int SMALL_ANSWER_BYTES = 1 << 20;
 
   interface Asker {
     void shown(HeldRow row);
@@ -33,7 +37,7 @@ final class RowReader {
   private int calls;
 
   /** Large rows may not fit one call, and one row that cannot be read fails the whole call. */
-  private int mostValues = MAX_VALUES;
+  private int mostValues = FIRST_VALUES;
 
   private boolean isDue;
   private boolean failing;
@@ -99,12 +103,22 @@ final class RowReader {
     }
   }
 
+  /** Calls grow long only while they are full, and their rows are small. */
+  private int mostValuesAfter(List<HeldRow> rows) {
+    boolean isFullAndSmall =
+        rows.size() >= mostValues
+            && rows.stream().mapToLong(it -> it.getValue().size()).sum() < SMALL_ANSWER_BYTES;
+    return mostValues < FIRST_VALUES || isFullAndSmall
+        ? Math.min(MAX_VALUES, mostValues + 1)
+        : mostValues;
+  }
+
   private void answered(
       List<String> entities, SetMultimap<String, Asker> sent, List<HeldRow> rows) {
     calls--;
     endSilence();
     failing = rows.size() != entities.size();
-    mostValues = failing ? Math.max(1, entities.size() / 2) : Math.min(MAX_VALUES, mostValues + 1);
+    mostValues = failing ? Math.max(1, entities.size() / 2) : mostValuesAfter(rows);
     if (failing || !unsent.isEmpty()) {
       sendAfter(failing ? RETRY_MILLIS : 0);
     }

@@ -277,9 +277,10 @@ public final class Rewinder {
    * rewind might find nothing amiss once the older updates are no longer kept.
    */
   private RestoreAlarm.Builder lastingAlarm(Optional<RestoreAlarm> proof) {
+    Witness unnamed = Witness.newBuilder().setToken(Math.max(1, queue.trims().last().getToken())).build();
     RestoreAlarm.Builder raised =
-        proof.orElse(RestoreAlarm.getDefaultInstance()).toBuilder()
-            .setNoticedMs(ports.wallClock().getAsLong());
+        proof.map(RestoreAlarm::toBuilder).orElse(RestoreAlarm.newBuilder().setLost(unnamed));
+    raised.setNoticedMs(ports.wallClock().getAsLong());
     return queue
         .witnesses()
         .alarm()

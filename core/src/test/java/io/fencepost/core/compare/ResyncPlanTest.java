@@ -44,6 +44,19 @@ class ResyncPlanTest {
     assertWritesOnly(Write.Kind.TOKEN_ONLY, ByteString.EMPTY);
   }
 
+  @Test
+  void aLossIsCertainOnlyIfTheOperatorOrTheRowSaysThatTheDataWentBack() {
+    database.setAddress("jdbc:postgresql://billing/charges");
+    row.setSince(Since.UNCHANGED);
+    assertThat(lossOfRepair().getUnsure()).as("Beside an older row").isFalse();
+
+    expected = expecting(5, 4, HELD);
+    assertThat(lossOfRepair().getUnsure()).as("Of an event, which no row shows").isTrue();
+
+    word.setDataWentBack(true);
+    assertThat(lossOfRepair().getUnsure()).as("At the operator's word").isFalse();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"CHANGED", "UNRECORDED"})
   void aRowThatMayBeAnothersIsReplacedOnlyIfAsked(Since since) {
@@ -235,6 +248,10 @@ class ResyncPlanTest {
     assertThat(plan(pair()).flatMap(Repair::write).orElseThrow())
         .extracting(Write::getKind, Write::getToken, Write::getValue, Write::getEventsCount)
         .containsExactly(kind, 5L, value, 0);
+  }
+
+  private Loss lossOfRepair() {
+    return plan(pair()).orElseThrow().losses().get(0);
   }
 
   private void assertLeft() {
