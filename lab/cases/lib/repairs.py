@@ -48,7 +48,7 @@ def updates_in(rows: str) -> list[Update]:
 
 def resync_and_accept(site: Cluster, database: str, *options: str) -> tuple[int, str]:
     """For a case that is about something else. If only a loss is wrong, it is accepted, and the result is that of a verify."""
-    code, said = run(site, "database", "resync", database, *options)
+    code, said = run(site, "database", "resync", "--without-rewind", database, *options)
     if code != LOST:
         return code, said
     must(site, "database", "lost", database, "--accept", "--yes")

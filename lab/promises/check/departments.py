@@ -59,7 +59,7 @@ class Departments(Drill):
         yield
         self.order("database", "retry", name)
         self.refused("giving up the first write over a row", "P69", "database", "give-up", name, keys[0], "--token", versions[0], "--reason", "check", "--yes")
-        self.rig.command("database", "resync", name)
+        self.rig.command("database", "resync", "--without-rewind", name)
         self.verdict(rows() == str(len(keys)) and wait_for(unadopted, ALARM), "a row that was never adopted was replaced", "P69", detail=rows())
         together(*(lambda at=at: self.rig.command("database", "reconcile", name, keys[at], "--if-version", versions[at], "--keep", "row") for at in range(len(keys))))
         for each in keys:
@@ -155,16 +155,16 @@ class Departments(Drill):
             paused = self.random.choice(names)  # so that many entities merely lag
             self.order("database", "pause", paused)
             time.sleep(3)
-            commands = [self.begin("database", "resync", "--data-went-back", name, "--rate", 1000) for name in names * 2]
+            commands = [self.begin("database", "resync", "--without-rewind", "--data-went-back", name, "--rate", 1000) for name in names * 2]
             time.sleep(2)
             self.shuffled(self.split, lambda: self.stop_leader(signal.SIGKILL))
             self.order("database", "resume", paused)
             for command in commands:
                 command.kill()
-            for name, command in [(name, self.begin("database", "resync", "--data-went-back", name)) for name in names * 2]:
+            for name, command in [(name, self.begin("database", "resync", "--without-rewind", "--data-went-back", name)) for name in names * 2]:
                 kept = command.wait(150) == 3 and self.server(name).table(name)["spoilt"][1] == -1
                 self.verdict(kept, "a resync overwrote a row that someone else had changed, or hid it", "P90", "P105", detail=command.stdout.read()[-500:])
-            for command in [self.begin("database", "resync", "--data-went-back", name, "--replace-changed") for name in names * 2]:
+            for command in [self.begin("database", "resync", "--without-rewind", "--data-went-back", name, "--replace-changed") for name in names * 2]:
                 self.verdict(command.wait(150) == 5, "a resync did not end in agreement, or hid the loss", "P51", "P87", detail=command.stdout.read()[-500:])
         for name in names:
             self.accept_losses(name)
@@ -235,7 +235,7 @@ class Departments(Drill):
         for name in names:
             listed = [(row["entity"], row["token"], row["reason"]) for row in self.parked(name, "--given-up")]
             self.verdict(listed == self.given_up[name], "an update that was given up did not stay listed", "P48", detail=[name, listed])
-        together(*(lambda name=name: self.rig.command("database", "resync", name) for name in names))
+        together(*(lambda name=name: self.rig.command("database", "resync", "--without-rewind", name) for name in names))
 
     # The list of databases
 

@@ -122,10 +122,10 @@ class Pharmacy(Repairs, Departments):
             together(*(lambda server=server: restore(server) for server in servers))
             together(*(lambda name=name: alarm(name) for name in DATABASES))
             time.sleep(3)
-            commands = [self.begin("database", "resync", "--data-went-back", name, "--rate", 100) for name in DATABASES]
+            commands = [self.begin("database", "resync", "--without-rewind", "--data-went-back", name, "--rate", 100) for name in DATABASES]
             time.sleep(3)
             self.cut_short(commands)
-            for command in [self.begin("database", "resync", "--data-went-back", name) for name in DATABASES]:
+            for command in [self.begin("database", "resync", "--without-rewind", "--data-went-back", name) for name in DATABASES]:
                 self.verdict(command.wait(150) == 5, "a resync did not end in agreement, or hid the loss", "P51", "P109", detail=[command.args[-1], command.returncode, command.stdout.read()[-500:]])
 
         def accept(name: str) -> None:

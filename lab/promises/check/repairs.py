@@ -87,10 +87,10 @@ class Repairs(Overrides):
             together(*(server.start for server in servers))
             for name in databases:
                 self.verdict(wait_for(lambda: self.state(name).get("restore_alarms"), ALARM), "a restored database raised no alarm", "P49", detail=name)
-            commands = [self.begin("database", "resync", "--data-went-back", name, "--rate", 500) for name in self.random.sample(databases, 4)]
+            commands = [self.begin("database", "resync", "--without-rewind", "--data-went-back", name, "--rate", 500) for name in self.random.sample(databases, 4)]
             wait_for(lambda: self.losses(databases[0]), 10)
             self.cut_short(commands)
-            commands = [self.begin("database", "resync", "--data-went-back", name, "--rate", 1500) for name in databases]
+            commands = [self.begin("database", "resync", "--without-rewind", "--data-went-back", name, "--rate", 1500) for name in databases]
             self.split()
             for command in commands:
                 self.verdict(command.wait(150) == 5, "a resync did not end in agreement, or hid the loss", "P51", "P87", detail=command.stdout.read()[-500:])

@@ -83,7 +83,12 @@ class DatabaseRecoveryTest {
         .as("the answer to the removal")
         .contains("only copy", "listed as before");
 
-    assertThat(database("resync", "pharmacy").exitCode()).as("A resync after a loss").isEqualTo(5);
+    assertThat(database("resync", "pharmacy").err())
+        .as("the answer to a resync while the update is kept")
+        .contains("Nothing was changed", "database rewind pharmacy");
+    assertThat(database("resync", "pharmacy", "--without-rewind").exitCode())
+        .as("A resync after a loss")
+        .isEqualTo(5);
     database("lost", "pharmacy", "--accept", "--yes").assertSucceeded();
     database("remove", "pharmacy", "--yes", "--wait-seconds=120").assertSucceeded();
   }

@@ -318,8 +318,10 @@ final class GuideExamplesTest {
     server.execute("DELETE FROM charges", "DELETE FROM bills WHERE entity LIKE 'patient/%'");
     // Until their confirmations are logged, they only seem to lag.
     eventually().until(() -> database("verify", billing).exitCode() == DIFFERS);
-    assertThat(database("resync", billing).out()).containsPattern("patient/2 +undecided");
-    assertThat(database("resync", billing, "--deletions=skip").exitCode()).isEqualTo(LOST);
+    assertThat(database("resync", billing, "--without-rewind").out())
+        .containsPattern("patient/2 +undecided");
+    assertThat(database("resync", billing, "--deletions=skip", "--without-rewind").exitCode())
+        .isEqualTo(LOST);
     assertThat(database("lost", billing, "--accept", "--yes").out())
         .contains("patient/1", "patient/2");
     database("verify", billing).assertSucceeded();

@@ -208,7 +208,7 @@ class ParkingTest {
   }
 
   private void resyncAndAcceptLosses() {
-    CommandRun resync = database("resync", "lab");
+    CommandRun resync = database("resync", "lab", "--data-went-back", "--without-rewind");
     assertThat(resync.exitCode()).as(resync.out() + resync.err()).isEqualTo(5);
     database("lost", "lab", "--accept", "--yes").assertSucceeded();
     database("verify", "lab").assertSucceeded();

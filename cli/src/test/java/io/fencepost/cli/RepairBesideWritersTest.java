@@ -109,7 +109,8 @@ class RepairBesideWritersTest {
     tables.forEach(
         it -> postgres.execute("TRUNCATE %s; INSERT INTO %<s TABLE %<s_copy".formatted(it)));
 
-    assertThat(assertNothingIsLost(3, "database resync NAME")).contains("restored", "left");
+    assertThat(assertNothingIsLost(3, "database resync NAME --without-rewind"))
+        .contains("restored", "left");
   }
 
   @ParameterizedTest

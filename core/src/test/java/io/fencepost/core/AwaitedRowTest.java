@@ -1,6 +1,5 @@
 package io.fencepost.core;
 
-import io.fencepost.protocol.HeldRow.Since;
 import static io.fencepost.core.Requests.PATIENT;
 import static io.fencepost.core.Requests.commit;
 import static io.fencepost.core.Requests.lock;
@@ -11,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.TextFormat.ParseException;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.HeldRow.Since;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.Request;
 import java.time.Duration;

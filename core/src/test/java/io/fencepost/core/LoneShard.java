@@ -599,7 +599,9 @@ final class LoneShard implements Log, Databases, Workers, Caller {
       long applied = appliedTokens.getOrDefault(List.of(database.getName(), entity), 0L);
       long token = readToken < 0 ? applied : readToken;
       HeldRow.Builder row = HeldRow.newBuilder().setEntity(entity).setToken(token);
-      rows.add((withValues && readValue != null ? row.setValue(readValue).setSince(readSince) : row).build());
+      rows.add(
+          (withValues && readValue != null ? row.setValue(readValue).setSince(readSince) : row)
+              .build());
     }
     if (withValues && entities.size() > valuesThatFit) {
       tasks.add(() -> failed.accept("The rows are too large for one read"));

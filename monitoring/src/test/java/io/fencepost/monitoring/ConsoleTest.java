@@ -245,7 +245,8 @@ class ConsoleTest {
     ward.awaitDelivery();
     ward.execute(
         "update fencepost_parts set token = %d where entity = 'patient/22'".formatted(kept));
-    assertThat(ward.cluster.command(List.of("database", "resync", "pharmacy"))).isEqualTo(5);
+    assertThat(ward.cluster.command(List.of("database", "resync", "pharmacy", "--without-rewind")))
+        .isEqualTo(5);
 
     awaitText("#verdict", "Needs attention", "pharmacy will never get some acknowledged updates");
     awaitText("#databases tbody tr", "pharmacy some lost");

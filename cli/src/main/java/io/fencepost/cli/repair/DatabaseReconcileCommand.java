@@ -1,6 +1,5 @@
 package io.fencepost.cli.repair;
 
-import io.fencepost.protocol.ComparedEntity.Standing;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
@@ -14,6 +13,7 @@ import io.fencepost.client.Fencepost;
 import io.fencepost.node.compare.Comparer;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity;
+import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Loss;
 import io.fencepost.protocol.ParkedChain.Reason;

@@ -277,7 +277,8 @@ public final class Rewinder {
    * rewind might find nothing amiss once the older updates are no longer kept.
    */
   private RestoreAlarm.Builder lastingAlarm(Optional<RestoreAlarm> proof) {
-    Witness unnamed = Witness.newBuilder().setToken(Math.max(1, queue.trims().last().getToken())).build();
+    Witness unnamed =
+        Witness.newBuilder().setToken(Math.max(1, queue.trims().last().getToken())).build();
     RestoreAlarm.Builder raised =
         proof.map(RestoreAlarm::toBuilder).orElse(RestoreAlarm.newBuilder().setLost(unnamed));
     raised.setNoticedMs(ports.wallClock().getAsLong());

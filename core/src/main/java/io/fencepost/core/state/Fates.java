@@ -145,7 +145,8 @@ public final class Fates {
     if (run.getPassedOver() && noted.getCause() == Loss.Cause.PASSED_OVER) {
       return noted.getThrough() == run.getThrough() && (!noted.getUnsure() || run.getUnsure());
     }
-    return (!noted.getUnsure() || run.getUnsure()) && new Span(run.getAfter() + 1, run.getThrough()).isWithin(noted);
+    return (!noted.getUnsure() || run.getUnsure())
+        && new Span(run.getAfter() + 1, run.getThrough()).isWithin(noted);
   }
 
   /**
