@@ -18,9 +18,15 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a database which writes it has, and makes a {@link Link} for each entity that lacks one. */
+/**
+ * Asks a database which writes it has, and makes a {@link Link} for each entity that lacks one. If
+ * those are too many for the heap, it keeps to a slice of the keys, and leaves the rest for later.
+ */
 final class Links {
   private static final int ENTITIES_PER_READ = 1_000;
+
+  /** One page may add its own to these. */
+  private static final int MOST_LINKS = 16_384;
 
   private final ApplyQueue queue;
   private final HashRange range;
@@ -28,6 +34,7 @@ final class Links {
   private final Expectations expectations;
   private final Pause pause;
   private final Map<String, Link> byEntity = new LinkedHashMap<>();
+  private HashRange slice;
 
   Links(ApplyQueue queue, HashRange range, Ports ports, Expectations expectations, Pause pause) {
     this.queue = queue;
@@ -35,10 +42,19 @@ final class Links {
     this.ports = ports;
     this.expectations = expectations;
     this.pause = pause;
+    slice = range;
   }
 
   boolean owns(String entity) {
-    return KeyHash.contains(range, KeyHash.of(entity));
+    return KeyHash.contains(slice, KeyHash.of(entity));
+  }
+
+  /** Forgets all links, and returns whether any keys are left. */
+  boolean turnToNextSlice() {
+    byEntity.clear();
+    long until = Math.min(range.getUntil(), 2 * slice.getUntil() - slice.getFrom());
+    slice = HashRange.newBuilder().setFrom(slice.getUntil()).setUntil(until).build();
+    return slice.getFrom() < until;
   }
 
   @Nullable Link of(String entity) {
@@ -51,6 +67,10 @@ final class Links {
 
   /** Goes on with whether the database lacks a write, which may be asked of any of those. */
   void lookFor(List<Witness> writes, Consumer<Predicate<Witness>> then) {
+    while (byEntity.size() > MOST_LINKS && slice.getUntil() - slice.getFrom() > 1) {
+      slice = slice.toBuilder().setUntil((slice.getFrom() + slice.getUntil()) / 2).build();
+      byEntity.keySet().removeIf(entity -> !owns(entity));
+    }
     List<String> entities = writes.stream().map(Witness::getEntity).distinct().toList();
     Map<String, Long> held = new HashMap<>();
     Predicate<Witness> isLacking = it -> held.getOrDefault(it.getEntity(), 0L) < it.getToken();

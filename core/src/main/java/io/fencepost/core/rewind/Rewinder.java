@@ -35,7 +35,6 @@ public final class Rewinder {
   /** So long it waits for a silent node that may keep what the others lack. */
   private static final long PATIENCE_NANOS = 20_000_000_000L;
 
-  private static final int ENTITIES_IN_PREVIEW = 1_000;
   private static final String LACKS_A_SHARD = "Some shard has no leader, or has not come as far.";
 
   private final ApplyQueue queue;
@@ -161,7 +160,7 @@ public final class Rewinder {
         .setDone(true)
         .setUntilHash(range.getUntil())
         .setLack(outcome.lack().toBuilder().setComplete(isComplete(outcome)))
-        .addAllEntities(outcome.entities().stream().limit(ENTITIES_IN_PREVIEW).toList())
+        .addAllEntities(outcome.entities())
         .addAllSilent(outcome.silent())
         .build();
   }

@@ -1,10 +1,9 @@
 package io.fencepost.core.rewind;
 
-import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.port.KeptUpdates.Listed;
 import io.fencepost.core.port.KeptUpdates.Listing;
@@ -22,8 +21,10 @@ import io.fencepost.protocol.StoredQueueEntry;
 import io.fencepost.protocol.Witness;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -44,24 +45,21 @@ final class Search {
   /** A fail-over is mostly this recent, which spares the nodes reading all their files. */
   private static final long FIRST_REACH_MILLIS = 60_000;
 
+  private static final int PARKED_PER_PAGE = 1_000;
+  private static final int ENTITIES_NAMED = 1_000;
+
   /**
+   * @param entities the first of those that lack something
+   * @param proof a write that the database lacks, and preferably one that does not come back
    * @param lostSlots of the witnesses that the database lacks
    * @param silent the nodes that may keep more
    */
   record Outcome(
-      Lack lack, List<LackingEntity> entities, List<Long> lostSlots, List<String> silent) {
-    /** A write that the database lacks, and preferably one that does not come back. */
-    Optional<RestoreAlarm> proof() {
-      return entities.stream()
-          .max(comparing(it -> it.getAfter() > it.getDatabaseToken()))
-          .map(
-              it ->
-                  RestoreAlarm.newBuilder()
-                      .setLost(write(it.getEntity(), it.getThrough()))
-                      .setDatabaseToken(it.getDatabaseToken())
-                      .build());
-    }
-  }
+      Lack lack,
+      List<LackingEntity> entities,
+      Optional<RestoreAlarm> proof,
+      List<Long> lostSlots,
+      List<String> silent) {}
 
   /**
    * @param soFar has only the times of what it has found lacking, on this page and before
@@ -75,10 +73,12 @@ final class Search {
   private final Links links;
   private final BiConsumer<Found, Runnable> found;
   private final Consumer<Outcome> done;
-  private final Lack.Builder lack = Lack.newBuilder();
+  private final Lack.Builder lack = Lack.newBuilder().setComplete(true);
+  private final List<LackingEntity> named = new ArrayList<>();
+  private final Set<String> silent = new LinkedHashSet<>();
   private final ArrayDeque<Listed> blocks = new ArrayDeque<>();
   private List<Long> lostSlots = List.of();
-  private List<String> silent = List.of();
+  private Optional<RestoreAlarm> proof = Optional.empty();
 
   /** The time from which on it has listed the blocks. */
   private long sinceMillis;
@@ -112,12 +112,12 @@ final class Search {
     this.found = found;
     this.done = done;
     links = new Links(queue, range, ports, expectations, pause);
-    lowest = queue.trims().count();
-    runFrom = lowest;
   }
 
+  /** It goes through them once for each slice of the keys that {@link Links} needs. */
   void throughAll() {
-    ports.fetchers().run(this::parkedAsBehind, this::lookForKnownWrites);
+    blocks.clear();
+    lookForParkedAfter("");
   }
 
   /** A fail-over before that time has lost the last commits before it, and no others. */
@@ -130,19 +130,35 @@ final class Search {
     throughAll();
   }
 
-  private List<Witness> parkedAsBehind() {
-    return Streams.stream(queue.backlog().allParkedChains())
-        .filter(chain -> chain.getReason() == ParkedChain.Reason.DATABASE_BEHIND)
-        .map(chain -> write(chain.getEntity(), chain.getToken()))
-        .toList();
+  private void lookForParkedAfter(String entity) {
+    ports
+        .fetchers()
+        .run(() -> queue.backlog().parkedChainsAfter(entity, PARKED_PER_PAGE), this::lookForParked);
   }
 
-  /** These show a loss even where nothing is kept. */
-  private void lookForKnownWrites(List<Witness> parked) {
+  private void lookForParked(List<ParkedChain> page) {
+    links.lookFor(
+        page.stream()
+            .filter(chain -> chain.getReason() == ParkedChain.Reason.DATABASE_BEHIND)
+            .filter(chain -> links.owns(chain.getEntity()))
+            .map(chain -> write(chain.getEntity(), chain.getToken()))
+            .toList(),
+        isLacking -> {
+          if (page.size() < PARKED_PER_PAGE) {
+            lookForKnownWrites();
+          } else {
+            lookForParkedAfter(Iterables.getLast(page).getEntity());
+          }
+        });
+  }
+
+  /** These show a loss even where nothing is kept, as parked chains do. */
+  private void lookForKnownWrites() {
+    lowest = queue.trims().count();
+    runFrom = lowest;
     List<Witness> witnesses = queue.witnesses().oldestFirst();
     Witness last = queue.trims().last();
-    List<Witness> writes = new ArrayList<>(parked);
-    writes.addAll(witnesses);
+    List<Witness> writes = new ArrayList<>(witnesses);
     writes.add(last);
     queue.witnesses().alarm().map(RestoreAlarm::getLost).ifPresent(writes::add);
     queue.witnesses().alarm().map(Witnesses::firstLostUnder).ifPresent(writes::add);
@@ -161,7 +177,7 @@ final class Search {
   }
 
   private void listed(Listing listing) {
-    silent = listing.silent();
+    silent.addAll(listing.silent());
     listing.blocks().stream()
         .filter(it -> it.block().getFirst() < lowest)
         .sorted(comparingLong((Listed it) -> it.block().getFirst()).reversed())
@@ -237,17 +253,31 @@ final class Search {
   }
 
   private void finish() {
-    List<LackingEntity> entities =
-        links.all().stream()
-            .filter(link -> link.hasTakenAny() || !link.isClosed())
-            .map(Link::report)
-            .toList();
-    for (LackingEntity entity : entities) {
-      lack.setUpdates(lack.getUpdates() + entity.getUpdates())
-          .setEvents(lack.getEvents() + entity.getEvents())
-          .setEntities(lack.getEntities() + (entity.getUpdates() > 0 ? 1 : 0));
+    links.all().stream().filter(link -> link.hasTakenAny() || !link.isClosed()).forEach(this::add);
+    lack.setComplete(lack.getComplete() && isComplete());
+    if (links.turnToNextSlice()) {
+      throughAll();
+    } else {
+      done.accept(new Outcome(lack.build(), named, proof, lostSlots, List.copyOf(silent)));
     }
-    done.accept(new Outcome(lack.setComplete(isComplete()).build(), entities, lostSlots, silent));
+  }
+
+  private void add(Link link) {
+    LackingEntity entity = link.report();
+    lack.setUpdates(lack.getUpdates() + entity.getUpdates())
+        .setEvents(lack.getEvents() + entity.getEvents())
+        .setEntities(lack.getEntities() + (entity.getUpdates() > 0 ? 1 : 0));
+    if (named.size() < ENTITIES_NAMED) {
+      named.add(entity);
+    }
+    if (proof.isEmpty() || !link.isClosed()) {
+      proof =
+          Optional.of(
+              RestoreAlarm.newBuilder()
+                  .setLost(write(entity.getEntity(), entity.getThrough()))
+                  .setDatabaseToken(entity.getDatabaseToken())
+                  .build());
+    }
   }
 
   /** Nothing is known of what an earlier version has trimmed. */

@@ -74,6 +74,7 @@ public final class Fates {
   private final MemoryQueue line;
   private final Backlog backlog;
   private final GivenUp givenUp;
+  private final RepairNotes repairNotes;
   private final Notes<Loss> listed;
   private final Notes<Loss> accepted;
   private final Notes<ChainLink> links;
@@ -90,7 +91,8 @@ public final class Fates {
     line = queue.line();
     backlog = queue.backlog();
     givenUp = queue.givenUp();
-    listed = queue.repairNotes().listedLosses();
+    repairNotes = queue.repairNotes();
+    listed = repairNotes.listedLosses();
     accepted = new Notes<>(storage, database, Notes.Kind.ACCEPTED_LOSSES, Loss.parser());
     links = new Notes<>(storage, database, Notes.Kind.LINKS, ChainLink.parser());
     looseEnds = new Notes<>(storage, database, Notes.Kind.LOOSE_ENDS, Empty.parser());
@@ -279,10 +281,9 @@ public final class Fates {
    * versions between such a run and the link that it gets now have an unknown fate.
    */
   private void linkEarlierRuns() {
-    List<Loss> runs = new ArrayList<>();
-    listed.forEach(runs::add);
-    givenUp.after("", 0, Integer.MAX_VALUE).forEach(it -> runs.add(GivenUp.asLoss(it)));
-    runs.forEach(new Linker()::link);
+    Linker linker = new Linker();
+    repairNotes.allLosses().forEach(linker::link);
+    givenUp.all().forEach(it -> linker.link(GivenUp.asLoss(it)));
     hasLinks = true;
   }
 

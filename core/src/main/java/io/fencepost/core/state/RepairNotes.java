@@ -3,6 +3,7 @@ package io.fencepost.core.state;
 import io.fencepost.core.port.Storage;
 import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.HashRange;
+import io.fencepost.protocol.KeyHash;
 import io.fencepost.protocol.Loss;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,15 @@ public final class RepairNotes {
   void keepOnly(HashRange range) {
     losses.keepOnly(range);
     decisions.keepOnly(range);
+  }
+
+  /** It holds one page at a time. */
+  Iterable<Loss> allLosses() {
+    HashRange all = HashRange.newBuilder().setUntil(KeyHash.SPACE).build();
+    return Pages.of(
+        (last, most) ->
+            last.map(it -> lossesAfter(it, KeyHash.SPACE, most))
+                .orElseGet(() -> losses(all, most)));
   }
 
   /** Only {@link Fates} changes the list. */
