@@ -67,10 +67,6 @@ final class Links {
 
   /** Goes on with whether the database lacks a write, which may be asked of any of those. */
   void lookFor(List<Witness> writes, Consumer<Predicate<Witness>> then) {
-    while (byEntity.size() > MOST_LINKS && slice.getUntil() - slice.getFrom() > 1) {
-      slice = slice.toBuilder().setUntil((slice.getFrom() + slice.getUntil()) / 2).build();
-      byEntity.keySet().removeIf(entity -> !owns(entity));
-    }
     List<String> entities = writes.stream().map(Witness::getEntity).distinct().toList();
     Map<String, Long> held = new HashMap<>();
     Predicate<Witness> isLacking = it -> held.getOrDefault(it.getEntity(), 0L) < it.getToken();
@@ -115,6 +111,7 @@ final class Links {
 
   private void link(List<String> entities, Map<String, Long> held, Runnable then) {
     if (entities.isEmpty()) {
+      narrow();
       then.run();
       return;
     }
@@ -132,6 +129,13 @@ final class Links {
                               byEntity.putAll(made);
                               link(entities.subList(page.records(), entities.size()), held, then);
                             }));
+  }
+
+  private void narrow() {
+    while (byEntity.size() > MOST_LINKS && slice.getUntil() - slice.getFrom() > 1) {
+      slice = slice.toBuilder().setUntil((slice.getFrom() + slice.getUntil()) / 2).build();
+      byEntity.keySet().removeIf(entity -> !owns(entity));
+    }
   }
 
   private Map<String, Link> linksOf(Expectations.Page page, Map<String, Long> held) {
