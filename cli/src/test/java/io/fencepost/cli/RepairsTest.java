@@ -69,7 +69,10 @@ class RepairsTest {
     put("billing", "a", 5);
 
     for (String command : List.of("resync", "resync", "verify")) {
-      CommandRun run = run(command, "billing");
+      CommandRun run =
+          command.equals("resync")
+              ? run(command, "billing", "--without-rewind")
+              : run(command, "billing");
       assertThat(run.exitCode()).as("The exit code after a loss").isEqualTo(LOST);
       assertThat(run.out())
           .containsPattern("a +went_back +%d +%d ".formatted(kept, lastLost))

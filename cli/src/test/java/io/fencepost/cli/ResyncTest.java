@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
+import com.google.common.collect.ObjectArrays;
 import io.fencepost.client.Change;
 import io.fencepost.client.Fencepost;
 import io.fencepost.harness.audit.Audit;
@@ -170,7 +171,7 @@ class ResyncTest {
     put("billing", patients(3), "1");
 
     assertThat(run("verify", "billing").assertSucceeded().out()).contains("Only tokens");
-    CommandRun resync = run("resync", "billing");
+    CommandRun resync = run("resync", "billing", "--without-rewind");
     assertThat(resync.exitCode()).isEqualTo(1);
     assertThat(resync.err()).contains("billing cannot be resynced");
   }
@@ -195,7 +196,7 @@ class ResyncTest {
     run("pause", "accounts").assertSucceeded();
     run("create-tables", "accounts", "--yes").assertSucceeded();
 
-    CommandRun undecided = run("resync", "accounts");
+    CommandRun undecided = run("resync", "accounts", "--without-rewind");
     assertThat(undecided.exitCode()).as("A resync that cannot tell").isEqualTo(DIFFERS);
     assertThat(undecided.out())
         .containsPattern(entities.get(0) + " +undecided")
@@ -242,7 +243,7 @@ class ResyncTest {
     run("pause", "wards").assertSucceeded();
     run("create-tables", "wards", "--yes").assertSucceeded();
 
-    CommandRun unaided = run("resync", "wards");
+    CommandRun unaided = run("resync", "wards", "--without-rewind");
     assertThat(unaided.exitCode()).isEqualTo(DIFFERS);
     assertThat(unaided.out()).containsPattern("own +unadopted");
 
@@ -420,7 +421,8 @@ class ResyncTest {
     Path output = folder.resolve("resync.out");
     String endpoint = "--endpoints=" + processes.process(victim).address();
     Process resync =
-        CommandRun.builder("database", "resync", database, "--rate=600", endpoint)
+        CommandRun.builder(
+                "database", "resync", database, "--rate=600", "--without-rewind", endpoint)
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
@@ -442,7 +444,7 @@ class ResyncTest {
 
   /** It must end with nothing wrong but a loss, which is then accepted. */
   private CommandRun resyncWithLoss(String... arguments) throws Exception {
-    CommandRun resync = run("resync", arguments);
+    CommandRun resync = run("resync", ObjectArrays.concat(arguments, "--without-rewind"));
     assertThat(resync.exitCode()).as(resync.out() + resync.err()).isEqualTo(LOST);
     run("lost", arguments[0], "--accept", "--yes").assertSucceeded();
     return resync;

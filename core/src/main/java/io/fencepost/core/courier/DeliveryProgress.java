@@ -1,6 +1,7 @@
 package io.fencepost.core.courier;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.MemoryQueue;
 import io.fencepost.core.state.QueueEntry;
@@ -185,7 +186,7 @@ final class DeliveryProgress {
     if (queue.parked() == 0) {
       return;
     }
-    queue.backlog().parkedChains(Integer.MAX_VALUE).stream()
+    Streams.stream(queue.backlog().allParkedChains())
         .filter(parked -> parked.getReason() == ParkedChain.Reason.REJECTED)
         .filter(parked -> parked.getToken() > queue.database().getRestoredThrough())
         .map(parked -> chains.parkedChain(parked.getEntity()))
