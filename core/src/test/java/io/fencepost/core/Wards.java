@@ -76,9 +76,13 @@ final class Wards {
         });
   }
 
-  void move(String patient, String place) {
+  void begin(String patient, String place) {
     open++;
     move(patient, place, () -> open--);
+  }
+
+  void move(String patient, String place) {
+    begin(patient, place);
     awaitClerks();
   }
 

@@ -6,9 +6,9 @@ import io.fencepost.protocol.Response;
 import java.util.ArrayDeque;
 
 /**
- * Keeps back the news that an update for an ordered database is saved, until every node's commit
- * clock has passed its time. Whatever its caller commits next then has a later one, in any shard.
- * As a rule the commit itself has taken that long.
+ * Keeps back whatever may show an update for an ordered database, until every node's commit clock
+ * has passed its time: the news that it is saved, a read or a grant. Whatever that caller commits
+ * next then has a later time, in any shard. As a rule the commit itself has taken that long.
  */
 final class Acknowledgements {
   private record Kept(long untilMicros, Call call, Response.Builder response) {}
@@ -21,12 +21,16 @@ final class Acknowledgements {
     this.shards = shards;
   }
 
-  /** The answers that follow are about an entry of that time, or 0 if its order cannot matter. */
+  /** An entry of that time has been replayed, or 0 if its order cannot matter. */
   void keepUntil(long micros) {
-    untilMicros = micros > 0 && shards.commitClock().earliest() < micros ? micros : 0;
+    untilMicros = Math.max(untilMicros, micros);
   }
 
   void send(Call call, Response.Builder response) {
+    if (untilMicros > 0 && shards.commitClock().earliest() >= untilMicros) {
+      sendThrough(untilMicros);
+      untilMicros = 0;
+    }
     if (untilMicros == 0) {
       call.answer(response);
     } else {
@@ -47,7 +51,7 @@ final class Acknowledgements {
         : nowNanos + 1_000 * Math.min(1_000, kept.getFirst().untilMicros - earliest);
   }
 
-  /** They are saved, and nobody else would say so. */
+  /** The writes among them are saved, and nobody else would say so. */
   void end() {
     sendThrough(Long.MAX_VALUE);
   }

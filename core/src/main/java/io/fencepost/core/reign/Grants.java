@@ -144,7 +144,7 @@ final class Grants implements Turns {
     } else {
       reign.counts().setGrants(reign.counts().getGrants() + 1);
     }
-    waiter.call.answer(
+    Response.Builder granted =
         Response.newBuilder()
             .setGranted(
                 Granted.newBuilder()
@@ -152,7 +152,12 @@ final class Grants implements Turns {
                     .setTokens(tokens)
                     .setPreview(isPreview)
                     .setLeaseMs(leaseMillis)
-                    .setRecord(record.record())));
+                    .setRecord(record.record()));
+    if (isPreview) {
+      waiter.call.answer(granted);
+    } else {
+      reign.acknowledgements().send(waiter.call, granted);
+    }
     return grant;
   }
 

@@ -20,6 +20,6 @@ final class Reads {
   }
 
   private void answer(Call call, Shown shown) {
-    call.answer(Response.newBuilder().setRecord(shown.record()));
+    reign.acknowledgements().send(call, Response.newBuilder().setRecord(shown.record()));
   }
 }
