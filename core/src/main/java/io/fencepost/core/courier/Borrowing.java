@@ -25,6 +25,9 @@ final class Borrowing {
   /** The least that is worth a call, and all that is asked for after a failure. */
   private static final int FEW_WRITES = 64;
 
+  /** All that is asked for while memory is scarce, or nothing is known of the shard's updates. */
+  private static final int FEW_BYTES = 64 << 10;
+
   private static final long LEAST_RETRY_NANOS = 2_000_000;
   private static final long MOST_RETRY_NANOS = 50_000_000;
 
@@ -58,6 +61,7 @@ final class Borrowing {
   private long lent;
   private long settled;
   private long bytes;
+  private long lastReplyBytes;
   private long restFromMicros;
   private boolean hasMore;
   private boolean isCapped;
@@ -86,6 +90,11 @@ final class Borrowing {
   /** Whether the shard is known to have updates that are in no batch yet. */
   boolean hasWaiting() {
     return hasLoan() && (hasMore || !writes.isEmpty());
+  }
+
+  /** With what the wish that is under way may bring. */
+  long bytesInHand() {
+    return bytes + (asking && hasWaiting() ? lastReplyBytes : 0);
   }
 
   boolean hasMore() {
@@ -119,11 +128,11 @@ final class Borrowing {
   }
 
   /** A new loan is asked for only once the shard has had the outcome of the last. */
-  boolean mayAsk() {
+  boolean mayAsk(boolean isScarce) {
     return !asking
         && (hasLoan() ? !isAhead : !telling)
         && 2 * writes.size() < share()
-        && 2 * bytes < Batch.FULL_BYTES
+        && 2 * bytes < (isScarce ? FEW_BYTES : Batch.FULL_BYTES)
         && nanoClock.getAsLong() >= nextAskNanos;
   }
 
@@ -148,8 +157,10 @@ final class Borrowing {
   /**
    * @param horizonMicros no node's commit clock shows less
    */
-  void ask(MergeCall.Builder wish, boolean onlyFew, long round, long horizonMicros) {
+  void ask(
+      MergeCall.Builder wish, boolean onlyFew, boolean isScarce, long round, long horizonMicros) {
     wish.setBorrow(isAhead ? 0 : onlyFew ? FEW_WRITES : share());
+    wish.setMostBytes(isScarce || !hasLoan() ? FEW_BYTES : 0);
     asking = true;
     if (loan != null) {
       wish.setContinues(loan).setLent(lent);
@@ -261,6 +272,7 @@ final class Borrowing {
       bytes += write.getSerializedSize();
       restFromMicros = write.getCommittedUs();
     }
+    lastReplyBytes = reply.getSerializedSize();
     lent += reply.getWritesCount();
     hasMore = reply.hasMoreFromUs();
     isCapped = reply.getCapped();

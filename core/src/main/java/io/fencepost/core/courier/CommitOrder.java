@@ -82,6 +82,7 @@ final class CommitOrder implements Lender.Source {
   private final CatchUpRate pace;
   private final CommitTimes times;
   private final Workers fetchers;
+  private final FetchBudget fetchBudget;
   private final Holders holders;
   private final Owner owner;
   private final IndexKeeper indexKeeper;
@@ -102,6 +103,7 @@ final class CommitOrder implements Lender.Source {
   private long frontSinceMillis = Long.MAX_VALUE;
 
   private long wantsToReadUntilMillis;
+  private long bytesBeingRead;
   private boolean gathering;
   private @Nullable Blocked blocked;
 
@@ -111,6 +113,7 @@ final class CommitOrder implements Lender.Source {
       CatchUpRate pace,
       CommitTimes times,
       Workers fetchers,
+      FetchBudget fetchBudget,
       Holders holders,
       Owner owner) {
     this.holders = holders;
@@ -119,6 +122,7 @@ final class CommitOrder implements Lender.Source {
     this.pace = pace;
     this.times = times;
     this.fetchers = fetchers;
+    this.fetchBudget = fetchBudget;
     this.owner = owner;
     needed = queue.backlog().byTime().isKept();
     indexKeeper = new IndexKeeper(queue, times.log(), this::isNeeded);
@@ -148,6 +152,10 @@ final class CommitOrder implements Lender.Source {
     }
     return agenda != null
         && (oldest < nowMillis - BEHIND_MILLIS || frontSinceMillis < nowMillis - STUCK_MILLIS);
+  }
+
+  long bytesBeingRead() {
+    return bytesBeingRead;
   }
 
   /** Whether a loan had to wait for another's read. No further one may begin before it. */
@@ -259,18 +267,22 @@ final class CommitOrder implements Lender.Source {
   private void gather(Loan loan, List<QueueStep> steps, int most, Runnable gathered) {
     oldestMillis = steps.isEmpty() ? Long.MAX_VALUE : steps.get(0).timeMillis();
     requireNonNull(agenda).keepAhead(loan.items.size() + 2 * most);
-    List<Fetch.Found> lacking = lackingFor(steps.subList(0, fitting(steps, most, loan)));
+    loan.roomBytes = Math.min(loan.roomBytes, roomToRead(loan));
+    List<QueueStep> due = steps.subList(0, fitting(steps, most, loan));
+    List<Fetch.Found> lacking = lackingFor(due);
     if (lacking.isEmpty()) {
       extend(loan, steps, most);
       gathered.run();
       return;
     }
+    bytesBeingRead = due.stream().mapToLong(QueueStep::bytes).sum();
     chains.beginFetch();
     Fetch.sideBySide(
         lacking,
         queue.backlog(),
         fetchers,
         () -> {
+          bytesBeingRead = 0;
           for (Fetch.Found found : lacking) {
             Chain chain = requireNonNull(chains.inHand(found.entity));
             chains.fetched(chain, found.entries, found.complete);
@@ -283,6 +295,14 @@ final class CommitOrder implements Lender.Source {
         });
   }
 
+  /** What is in hand may all be for later, so an empty loan gets what any courier may hold. */
+  private int roomToRead(Loan loan) {
+    long heldBytes = loan.items.isEmpty() ? 0 : chains.fetchedBytes();
+    return requireNonNull(agenda).isDone()
+        ? Batch.FULL_BYTES
+        : fetchBudget.roomToRead(queue.bytes(), heldBytes, /* mayBeDown= */ false);
+  }
+
   @Override
   public List<QueueEntry> further(Loan loan) {
     requireNonNull(agenda).keepAhead(FURTHEST_STEP);
@@ -291,7 +311,7 @@ final class CommitOrder implements Lender.Source {
     loan.items.forEach(item -> met.add(item.chain().entity));
     long bytes = 0;
     for (QueueStep step : nextSteps(FURTHEST_STEP, /* takesUpLine= */ false)) {
-      if (found.size() < FURTHER_ENTITIES && bytes < Batch.FULL_BYTES && met.add(step.entity())) {
+      if (found.size() < FURTHER_ENTITIES && bytes <= loan.roomBytes && met.add(step.entity())) {
         entryOf(step).ifPresent(found::add);
         bytes += step.bytes();
       }
@@ -408,7 +428,7 @@ final class CommitOrder implements Lender.Source {
       allowed = Math.min(allowed, isSpent ? 0 : Math.max(1, queue.catchUpCap() / LOANS_A_SECOND));
     }
     int count = 0;
-    for (long bytes = 0; count < allowed && bytes < Batch.FULL_BYTES; count++) {
+    for (long bytes = 0; count < allowed && bytes < loan.roomBytes; count++) {
       bytes += steps.get(count).bytes();
     }
     return count;
@@ -447,7 +467,7 @@ final class CommitOrder implements Lender.Source {
     while (lent < count && addThrough(steps.get(lent), loan, hands)) {
       lent++;
     }
-    loan.isCapped = isCapped();
+    loan.isCapped = isCapped() || loan.roomBytes == 0;
     if (lent < steps.size()) {
       loan.moreFromMicros = OptionalLong.of(times.micros(steps.get(lent)));
     } else if (!requireNonNull(agenda).isWhole()) {

@@ -137,11 +137,11 @@ public final class Courier {
     share = fetchBudget.share();
     pace = new CatchUpRate(settings, share);
     catchUp = new CatchUp(queue, chains, pace, ports, fetchBudget, this::sendFetched);
-    fetchBudget.add(catchUp);
     CommitTimes times = new CommitTimes(ports.otherShards(), log);
     holders = new Holders(queue, deliveryProgress, ports.nanoClock());
     order =
-        new CommitOrder(queue, chains, pace, times, ports.fetchers(), holders, new OrderOwner());
+        new CommitOrder(
+            queue, chains, pace, times, ports.fetchers(), fetchBudget, holders, new OrderOwner());
     fastLane = new FastLane(chains, order);
     conflicts = new Conflicts(queue, chains, order, deliveryProgress, ports);
     Function<Lender.Source, Lender> lender =
@@ -150,12 +150,27 @@ public final class Courier {
                 source, queue, chains, times, restoreDetector, range, firstTokenOfReign, ports);
     long periodNanos = settings.deliveryMillis() * 1_000_000L;
     orderMerger =
-        new Merger(MergeCall.Stream.IN_ORDER, lender.apply(order), queue, ports, periodNanos);
+        new Merger(
+            MergeCall.Stream.IN_ORDER, lender.apply(order), queue, ports, fetchBudget, periodNanos);
     conflictMerger =
-        new Merger(MergeCall.Stream.CONFLICTS, lender.apply(conflicts), queue, ports, periodNanos);
+        new Merger(
+            MergeCall.Stream.CONFLICTS,
+            lender.apply(conflicts),
+            queue,
+            ports,
+            fetchBudget,
+            periodNanos);
+    fetchBudget.add(this::bytesInHand);
     splitTrimmer = new SplitTrimmer(queue, ports.fetchers(), log);
     deliveries = new DeliveryBeat(queue.database().getId(), periodNanos);
     arrivals = new Rate(queue.line().end());
+  }
+
+  private long bytesInHand() {
+    return catchUp.bytesInHand()
+        + order.bytesBeingRead()
+        + orderMerger.bytesInHand()
+        + conflictMerger.bytesInHand();
   }
 
   public ApplyQueue queue() {

@@ -40,10 +40,6 @@ public final class FetchBudget {
     }
   }
 
-  void add(CatchUp reader) {
-    add(reader::bytesInHand);
-  }
-
   /** Whatever it holds of backlogs is charged from now on. */
   void add(LongSupplier bytesInHand) {
     holders.add(bytesInHand);

@@ -145,6 +145,10 @@ final class Lender {
     }
     Loan growing = loan;
     int before = growing.items.size();
+    growing.roomBytes =
+        call.getMostBytes() > 0
+            ? Math.min(call.getMostBytes(), Batch.FULL_BYTES)
+            : Batch.FULL_BYTES;
     gathering = true;
     source.gather(
         growing,

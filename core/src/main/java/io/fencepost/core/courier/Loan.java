@@ -23,8 +23,11 @@ final class Loan {
   /** When the first update that was left out was committed. */
   OptionalLong moreFromMicros = OptionalLong.empty();
 
-  /** Whether it was an operator's cap that left it out. */
+  /** Whether it was an operator's cap that left it out, or the {@link FetchBudget}. */
   boolean isCapped;
+
+  /** After how many bytes the gathering that is under way must end. */
+  int roomBytes = Batch.FULL_BYTES;
 
   /** Of all that it has ever had. */
   long bytes;

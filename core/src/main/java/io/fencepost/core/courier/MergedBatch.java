@@ -37,6 +37,7 @@ final class MergedBatch {
   private final List<Borrowing> lenders = new ArrayList<>();
 
   private final int mostWrites;
+  private int mostBytes = FULL_BYTES;
   private long bytes;
   private long reachedMicros;
 
@@ -45,7 +46,16 @@ final class MergedBatch {
   }
 
   boolean isFull() {
-    return writes.size() >= mostWrites || bytes >= FULL_BYTES;
+    return writes.size() >= mostWrites || bytes >= mostBytes;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** It takes no more than an unordered batch would. */
+  void keepSmall() {
+    mostBytes = Batch.FULL_BYTES;
   }
 
   /** All shards' updates up to this time are in it, or were in an earlier one. */

@@ -77,6 +77,7 @@ final class Merger {
   private final Lender own;
   private final ApplyQueue queue;
   private final Ports ports;
+  private final FetchBudget fetchBudget;
   private final MergerPace pace;
   private final Borrowings loans;
   private final Barrier barrier = new Barrier();
@@ -85,6 +86,7 @@ final class Merger {
   private long rounds;
   private long nextRoundNanos;
   private long reachedMicros;
+  private long bytesBeingWritten;
   private boolean isWriting;
 
   /** Whether the first shard has lent to it, and it has not made way since. */
@@ -98,11 +100,18 @@ final class Merger {
   private boolean isAdvancing;
   private boolean hasNews;
 
-  Merger(MergeCall.Stream stream, Lender own, ApplyQueue queue, Ports ports, long periodNanos) {
+  Merger(
+      MergeCall.Stream stream,
+      Lender own,
+      ApplyQueue queue,
+      Ports ports,
+      FetchBudget fetchBudget,
+      long periodNanos) {
     isInOrder = stream == MergeCall.Stream.IN_ORDER;
     this.own = own;
     this.queue = queue;
     this.ports = ports;
+    this.fetchBudget = fetchBudget;
     pace = new MergerPace(periodNanos);
     loans = new Borrowings(stream, own, queue, ports, barrier, this::heard);
   }
@@ -113,6 +122,15 @@ final class Merger {
 
   boolean isOffering() {
     return own.isLending() || isWriting;
+  }
+
+  /** Its own shard's updates count twice, since the connector makes copies of what it writes. */
+  long bytesInHand() {
+    long bytes = bytesBeingWritten + (round == null ? 0 : round.batch.bytes());
+    for (Borrowing loan : loans.all()) {
+      bytes += loan.bytesInHand();
+    }
+    return bytes;
   }
 
   boolean hasWork() {
@@ -199,13 +217,17 @@ final class Merger {
       hasRole = true;
       current.advancedNanos = nowNanos;
     }
+    boolean isScarce = fetchBudget.isScarce();
+    if (isScarce) {
+      current.batch.keepSmall();
+    }
     Borrowing lacking = hasRole ? merge(current, nowNanos) : loans.first();
     if (current.isComplete) {
       pace.gathered(nowNanos - current.beganNanos);
       return;
     }
     for (Borrowing loan : hasRole ? loans.all() : List.of(lacking)) {
-      ask(loan, current);
+      ask(loan, current, isScarce);
     }
     if (nowNanos - current.advancedNanos >= PATIENCE_NANOS && !isWriting) {
       loseHope(current, lacking, nowNanos);
@@ -237,11 +259,12 @@ final class Merger {
     return next;
   }
 
-  private void ask(Borrowing loan, Round current) {
-    if (!isSpent(loan, current) && loan.mayAsk()) {
+  private void ask(Borrowing loan, Round current, boolean isScarce) {
+    if (!isSpent(loan, current) && loan.mayAsk(isScarce)) {
       loan.ask(
           MergeCall.newBuilder().setWantsFurther(isTroubled()),
           /* onlyFew= */ pace.hasFailed(),
+          isScarce,
           current.number,
           isInOrder ? ports.otherShards().commitClock().earliest() : Long.MAX_VALUE);
     }
@@ -325,6 +348,7 @@ final class Merger {
     if (isTroubled()) {
       writes.addAll(batch.further(loans.covering()));
     }
+    bytesBeingWritten = batch.bytes();
     write(
         writes,
         answers ->
@@ -355,6 +379,7 @@ final class Merger {
 
   private void wrote(Runnable consequence) {
     isWriting = false;
+    bytesBeingWritten = 0;
     advance(consequence);
   }
 
