@@ -30,7 +30,7 @@ class BarrierTest {
   void aDatabaseThatGoesBackAtRandomMomentsNeverHasALaterMoveBeforeAnEarlierOne(int seed) {
     wards = new Wards(seed, 1 + seed % 4, 0);
     SeededShards world = wards.world;
-    wards.run("w", 2_500);
+    wards.admit(0, 2_000);
     wards.visit("visitor/", 50, seed % 2 == 0 ? 1 : 2_500);
     for (int loss = 0; loss < 3; loss++) {
       world.pass(world.random.nextInt(2_000));

@@ -14,12 +14,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Whoever has seen a tied update commits after it, in any shard and whatever the clocks say. */
 class ReadersOrderTest {
   private static final long HOUR_MICROS = 3_600_000_000L;
-  private static final int BEDS = 30;
+  private static final int BEDS = 20;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aBedIsGivenAwayAsSoonAsAReadOrAGrantShowsItFree(boolean locks) {
-    Wards wards = new Wards(1, 4, HOUR_MICROS);
+    // It takes a leader with the fastest clock, which about every other seed has.
+    for (int seed = 0; seed < 6; seed++) {
+      passBedsOn(new Wards(seed, 3, HOUR_MICROS), locks);
+    }
+  }
+
+  private static void passBedsOn(Wards wards, boolean locks) {
     wards.table.slowPercent = 0;
     for (int bed = 0; bed < BEDS; bed++) {
       wards.move("first/" + bed, BED + bed);

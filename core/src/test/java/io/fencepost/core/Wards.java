@@ -61,6 +61,20 @@ final class Wards {
     step(ward, patients, steps);
   }
 
+  /** One new patient after another, so that no token of their own keeps any from going first. */
+  void admit(int from, int until) {
+    open++;
+    move(
+        "admitted/" + from,
+        BED + "of " + from,
+        () -> {
+          if (from + 1 < until) {
+            admit(from + 1, until);
+          }
+          open--;
+        });
+  }
+
   /** So many updates that are tied to nothing, each for one of so many visitors. */
   void visit(String prefix, int visitors, int times) {
     open++;
