@@ -8,6 +8,8 @@
 
 **Fix.** A loss is certain only if the operator gives `--data-went-back`, or the row itself is older or missing. Otherwise it is listed as `unsure`, the database is told so too, and a wait says `timed_out`. While the updates are kept, such a resync [is refused](QK1-resync-loses-charges-that-are-still-kept.md).
 
+**What is left.** Before any repair, a wait still says `lost` whenever the fence has a lower token, although only the fence may have gone back.
+
 **Cost.** After a real restore, a resync without the option lists lost events as `unsure`.
 
 **Test.** `ResyncPlanTest.aLossIsCertainOnlyIfTheOperatorOrTheRowSaysThatTheDataWentBack`, and the case QK20.

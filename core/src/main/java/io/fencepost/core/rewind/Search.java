@@ -2,7 +2,6 @@ package io.fencepost.core.rewind;
 
 import static java.util.Comparator.comparingLong;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.port.KeptUpdates.Listed;
@@ -147,7 +146,7 @@ final class Search {
           if (page.size() < PARKED_PER_PAGE) {
             lookForKnownWrites();
           } else {
-            lookForParkedAfter(Iterables.getLast(page).getEntity());
+            lookForParkedAfter(page.get(page.size() - 1).getEntity());
           }
         });
   }

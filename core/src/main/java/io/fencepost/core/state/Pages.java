@@ -25,7 +25,7 @@ final class Pages {
               protected @Nullable List<T> computeNext(List<T> page) {
                 return page.size() < SIZE
                     ? null
-                    : reader.after(Optional.of(Iterables.getLast(page)), SIZE);
+                    : reader.after(Optional.of(page.get(page.size() - 1)), SIZE);
               }
             };
     return Iterables.concat(pages);
