@@ -94,7 +94,7 @@ describe("the OpenAPI document", () => {
     }
     const key = keys.pop()!;
     await expect(412, () => ask("delete", { key, headers: { "If-Match": '"1"' } }));
-    await expect(400, () => ask("delete", { key, headers: { "Idempotency-Key": "a" } }));
+    await expect(400, () => ask("delete", { key, headers: { "If-Match": "any" } }));
     await expect(404, () => ask("delete", { key: newKey() }));
     const deleted = await expect(200, () => ask("delete", { key }));
     assert.deepEqual((await expect(200, () => ask("delete", { key }))).body, deleted.body);

@@ -53,6 +53,9 @@ public final class Operations {
 
   /** Whether a patch writes nothing to those databases. Long operations count as a write. */
   public static boolean onlyTest(Patch patch, Predicate<String> databases) {
+    if (patch.getDeletesAll()) {
+      return false;
+    }
     int bytes = 0;
     try {
       for (Part part : patch.getPartsList()) {

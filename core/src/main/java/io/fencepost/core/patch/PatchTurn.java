@@ -1,5 +1,6 @@
 package io.fencepost.core.patch;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.request.Chronicle;
@@ -122,6 +123,17 @@ public final class PatchTurn {
     return results;
   }
 
+  /** The names of the databases whose parts the n-th patch has written. None if it did not run. */
+  public List<String> partsWrittenBy(int n) {
+    List<Integer> written =
+        results.stream().skip(n).limit(1)
+            .flatMap(it -> it.step().getPartsList().stream())
+            .filter(it -> !it.getKeepsValue())
+            .map(StepPart::getDatabase)
+            .toList();
+    return Maps.filterValues(databaseIds, written::contains).keySet().stream().sorted().toList();
+  }
+
   /** Of the parts that it made, and the events. */
   public long bytes() {
     return bytes;
@@ -139,7 +151,10 @@ public final class PatchTurn {
   }
 
   private Result apply(Patch patch, long token, Effort effort) {
-    if (patch.hasIfVersion() && patch.getIfVersion() != record.version()) {
+    List<Integer> deleted = patch.getDeletesAll() ? databasesWithParts() : List.of();
+    // A deletion that finds nothing may be a repeat, whose first copy has raised the version.
+    boolean isDone = patch.getDeletesAll() && deleted.isEmpty() && record.version() > 0;
+    if (patch.hasIfVersion() && patch.getIfVersion() != record.version() && !isDone) {
       return Result.refused(
           Code.PRECONDITION_FAILED,
           "The entity's version was " + record.version() + ". Read it again, and decide anew.");
@@ -148,6 +163,7 @@ public final class PatchTurn {
     Saved.Builder saved = Saved.newBuilder();
     long recordBytes = record.bytes();
     long stepBytes = 0;
+    deleted.forEach(database -> step.addParts(link(database)));
     for (Part part : patch.getPartsList()) {
       int database = databaseIds.getOrDefault(part.getDatabase(), 0);
       ByteString before = record.value(database);
@@ -195,6 +211,10 @@ public final class PatchTurn {
         step.getPartsCount() == 0 ? Step.getDefaultInstance() : step.build(),
         saved.setVersion(record.version()).build(),
         null);
+  }
+
+  private List<Integer> databasesWithParts() {
+    return databaseIds.values().stream().filter(it -> !record.value(it).isEmpty()).sorted().toList();
   }
 
   private void addWanted(PartNames only, Saved.Builder saved) {

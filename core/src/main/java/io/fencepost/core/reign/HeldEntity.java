@@ -92,6 +92,7 @@ final class HeldEntity {
     }
     Patch patch = request.getPatch();
     return (!request.getAllowUnknownParts() && filter.shows(database.getName()))
+        || patch.getDeletesAll()
         || (patch.hasIfVersion() && patch.getIfVersion() == 0)
         || call.patchedDatabases().contains(database.getName());
   }

@@ -108,7 +108,7 @@ final class LostReceipts {
     }
     List<String> named = call.patchedDatabases();
     return reign.state().queues().all().stream()
-        .filter(queue -> named.contains(queue.database().getName()))
+        .filter(queue -> patch.getDeletesAll() || named.contains(queue.database().getName()))
         .filter(queue -> receipts.mayBeLost(call.entity(), queue.database()))
         .toList();
   }

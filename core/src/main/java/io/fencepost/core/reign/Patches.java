@@ -269,7 +269,7 @@ final class Patches implements Turns {
   }
 
   private void join(Call call) {
-    Failure full = lackOfBacklogRoom(call);
+    Failure full = lackOfBacklogRoom(call, call.patchedDatabases());
     if (full == null) {
       reign.locks().join(new Waiter(call, reign.proposals().nextSequence()));
     } else {
@@ -294,8 +294,8 @@ final class Patches implements Turns {
     return unknown == null ? DeliveryWatches.flawOf(request.getThenWaitsForList(), reign) : unknown;
   }
 
-  private @Nullable Failure lackOfBacklogRoom(Call call) {
-    for (String database : call.patchedDatabases()) {
+  private @Nullable Failure lackOfBacklogRoom(Call call, List<String> databases) {
+    for (String database : databases) {
       ApplyQueue queue = reign.state().queues().named(database);
       Failure full = queue == null ? null : reign.refusalOf(queue, call.entity());
       if (full != null && !Operations.onlyTest(call.request().getPatch(), database::equals)) {
@@ -404,13 +404,19 @@ final class Patches implements Turns {
   /** Thousands may have been admitted while there was room. Those that fit run again alone. */
   private void proposeIfRoom(EntityLock lock, List<Waiter> turn, PatchTurn outcome) {
     List<Waiter> fitting = new ArrayList<>(turn.size());
-    for (Waiter waiter : turn) {
+    for (int n = 0; n < turn.size(); n++) {
+      Waiter waiter = turn.get(n);
+      Patch patch = waiter.call.request().getPatch();
+      List<String> deleted = patch.getDeletesAll() ? outcome.partsWrittenBy(n) : List.of();
+      Failure barred = refusalToDelete(waiter.call, deleted);
       Failure noRoom =
           reign.proposals().isShortOfDisk()
               ? reign.proposals().whyFull()
-              : receiptBudget.refusalOf(waiter.call.request().getPatch());
-      Failure full = lackOfBacklogRoom(waiter.call);
-      if (noRoom != null) {
+              : receiptBudget.refusalOf(patch);
+      Failure full = lackOfBacklogRoom(waiter.call, patch.getDeletesAll() ? deleted : waiter.call.patchedDatabases());
+      if (barred != null) {
+        turnAway(waiter, barred);
+      } else if (noRoom != null) {
         turnAway(waiter, noRoom);
       } else if (full != null) {
         running.remove(waiter);
@@ -425,6 +431,20 @@ final class Patches implements Turns {
       output.release(outcome);
       goOn(lock, fitting, LockTable.NO_ENTRY);
     }
+  }
+
+  /** What {@link #admit} and the rights see to for a patch that names its parts. */
+  private @Nullable Failure refusalToDelete(Call call, List<String> databases) {
+    for (String database : databases) {
+      Failure refusal =
+          reign.state().queues().open(database) == null
+              ? Failures.unknownDatabase(database)
+              : reign.state().rights().of(call.request()).refusalToWrite(database);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    return null;
   }
 
   private void turnAway(Waiter waiter, Failure failure) {

@@ -44,7 +44,7 @@ public enum Digest {
   private long ofPatch(Patch patch) {
     long condition = patch.hasIfVersion() ? patch.getIfVersion() : -1;
     return RunningHash.next(
-        0, condition, of(patch.getPartsList()) + ofEvents(patch.getEventsList()));
+        patch.getDeletesAll() ? 1 : 0, condition, of(patch.getPartsList()) + ofEvents(patch.getEventsList()));
   }
 
   /** 0 for none, so that an earlier version's receipts still fit. */

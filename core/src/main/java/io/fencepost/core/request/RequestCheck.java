@@ -224,7 +224,11 @@ public final class RequestCheck {
       throw invalid("A patch needs an identity: a write id or an idempotency key.");
     }
     checkWait(patch.getWaitMs());
-    checkTotal(checkUpdate(patch.getPartsList(), patch.getEventsList()));
+    if (!patch.getDeletesAll()) {
+      checkTotal(checkUpdate(patch.getPartsList(), patch.getEventsList()));
+    } else if (patch.getPartsCount() + patch.getEventsCount() > 0) {
+      throw invalid("A patch that deletes all parts names no part or event.");
+    }
     for (Part part : patch.getPartsList()) {
       try {
         Operations.check(part.getValue());

@@ -69,6 +69,9 @@ public final class Rights {
         return refusal;
       }
     }
+    if (request.getPatch().getDeletesAll() && !hidden.isEmpty()) {
+      return mayNot("read, and so may not delete,", hidden.get(0));
+    }
     // Whether any operation succeeds depends on the value, and so tells of it.
     for (Part part : request.getPatch().getPartsList()) {
       if (!mayRead(part.getDatabase())) {
@@ -83,6 +86,10 @@ public final class Rights {
       refusal = refusalOfWaits(RequestForms.waitedForBy(request));
     }
     return refusal == null ? refusalOfWaits(request.getThenWaitsForList()) : refusal;
+  }
+
+  public @Nullable Failure refusalToWrite(String database) {
+    return covers(write, database) ? null : mayNot("write", database);
   }
 
   boolean mayRead(String database) {

@@ -59,14 +59,6 @@ final class EntityService implements HttpService {
     Router router = host.router().orElseThrow(() -> Problem.of(Code.NO_QUORUM, Host.NOT_A_MEMBER));
     // The relay bounds its own wait, and only it knows the outcome if that runs out.
     context.clearRequestTimeout();
-    if (call.deletion().isPresent()) {
-      return call.deletion()
-          .get()
-          .run(each -> send(context, router, each, ticket))
-          .whenComplete(
-              (answer, failure) ->
-                  context.setRequestTimeout(TimeoutMode.SET_FROM_NOW, ApiServer.TRANSFER_TIMEOUT));
-    }
     Optional<DeliveryWait> wait = call.onceSaved().map(it -> new DeliveryWait(request, it));
     return send(context, router, request, ticket)
         .thenCompose(

@@ -2,6 +2,7 @@ package io.fencepost.node.audit;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Ascii;
+import io.fencepost.core.rights.Rights;
 import io.fencepost.protocol.EntityRecord;
 import io.fencepost.protocol.Part;
 import io.fencepost.protocol.Request;
@@ -87,6 +88,9 @@ record AccessLine(
     for (Update update : request.getCommit().getUpdatesList()) {
       update.getPartsList().forEach(part -> add(named, part.getDatabase()));
       update.getEventsList().forEach(event -> add(named, event.getDatabase()));
+    }
+    if (request.getPatch().getDeletesAll()) {
+      named.add(Rights.ANY);
     }
     request.getPatch().getPartsList().forEach(part -> add(named, part.getDatabase()));
     request.getPatch().getEventsList().forEach(event -> add(named, event.getDatabase()));

@@ -8,10 +8,9 @@ import java.util.Optional;
  * What one HTTP request asks for.
  *
  * @param onceSaved what a commit or patch then waits for. It lacks its version
- * @param deletion if present, the request is the lock with which that begins
  */
-public record EntityCall(Request request, Optional<Await> onceSaved, Optional<Deletion> deletion) {
+public record EntityCall(Request request, Optional<Await> onceSaved) {
   static EntityCall of(Request.Builder request) {
-    return new EntityCall(request.build(), Optional.empty(), Optional.empty());
+    return new EntityCall(request.build(), Optional.empty());
   }
 }

@@ -88,14 +88,10 @@ public final class EntityRequests {
   }
 
   private static EntityCall deletion(Request.Builder request, RequestHeaders headers, byte[] body) {
-    if (body.length > 0 || header(headers, "Idempotency-Key").isPresent()) {
-      throw Problem.invalid(
-          "A DELETE has no body and no Idempotency-Key. With If-Match, a repeat deletes nothing newer.");
+    if (body.length > 0) {
+      throw Problem.invalid("A DELETE has no body.");
     }
-    Request lock = request.setLock(Lock.getDefaultInstance()).build();
-    Deletion deletion =
-        new Deletion(lock, header(headers, "If-Match").map(EntityRequests::version));
-    return new EntityCall(lock, Optional.empty(), Optional.of(deletion));
+    return EntityCall.of(request.setPatch(withHeaders(Patch.newBuilder().setDeletesAll(true), headers)));
   }
 
   private static EntityCall write(Request.Builder request, Body body) {
@@ -106,8 +102,7 @@ public final class EntityRequests {
     }
     return new EntityCall(
         request.addAllThenWaitsFor(wait.getWaitForList()).build(),
-        Optional.of(wait).filter(it -> it.getWaitForCount() > 0),
-        Optional.empty());
+        Optional.of(wait).filter(it -> it.getWaitForCount() > 0));
   }
 
   private static Await.Builder await(Body body) {
@@ -186,6 +181,10 @@ public final class EntityRequests {
             .addAllEvents(body.events())
             .setReturnParts(!prefersNoParts(headers));
     body.only().filter(it -> patch.getReturnParts()).ifPresent(patch::setOnly);
+    return withHeaders(patch, headers);
+  }
+
+  private static Patch withHeaders(Patch.Builder patch, RequestHeaders headers) {
     header(headers, "Idempotency-Key")
         .map(EntityRequests::checkedKey)
         .ifPresent(key -> MadeUpKeys.identify(patch, key));

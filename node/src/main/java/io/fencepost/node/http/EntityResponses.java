@@ -51,7 +51,8 @@ public final class EntityResponses {
     }
     EntityRecord record = recordIn(response);
     boolean lacksARow = record.getUnknownPartsCount() > record.getHiddenPartsCount();
-    if (response.hasRecord() && response.getRecord().getVersion() == 0 && !lacksARow) {
+    boolean isDeletion = request.getPatch().getDeletesAll();
+    if ((response.hasRecord() || isDeletion) && record.getVersion() == 0 && !lacksARow) {
       return new Problem(HttpStatus.NOT_FOUND, "NOT_FOUND", "The entity was never written.")
           .toResponse();
     }
@@ -61,7 +62,7 @@ public final class EntityResponses {
     }
     ResponseHeadersBuilder headers =
         ResponseHeaders.builder(HttpStatus.OK).contentType(MediaType.JSON);
-    if (request.hasPatch() && !request.getPatch().getReturnParts()) {
+    if (request.hasPatch() && !request.getPatch().getReturnParts() && !isDeletion) {
       headers.add("preference-applied", "return=minimal");
     }
     putNames(body, "unknown_parts", record.getUnknownPartsList());

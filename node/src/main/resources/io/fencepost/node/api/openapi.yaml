@@ -7,7 +7,7 @@ info:
     Fenced locks and ordered, exactly-once updates across many databases. Any node answers for any entity.
 
     **Every write ends as saved, refused or unknown.** It is unknown after a 504, a lost connection, or any answer that is not a node's.
-    Send the same request again, to any node, to find out; a patch only if it has an `Idempotency-Key`. From then on only a 200, 409,
+    Send the same request again, to any node, to find out; a patch or a deletion only if it has an `Idempotency-Key`. From then on only a 200, 409,
     412 or `BACKLOG_FULL` settles it. Any other refusal speaks for that one copy.
 
     Every path answers 403 `FORBIDDEN` to a page of another origin, and to a `Host` that is not an IP address or one of the node's names.
@@ -94,9 +94,10 @@ paths:
         default: { $ref: "#/components/responses/Other" }
     delete:
       operationId: delete
-      summary: Delete every part, in one update. It waits for the lock and may end as a commit can. With no part left, it writes nothing. The values stay in the nodes' files until an operator runs `fencepost erase`.
+      summary: Delete every part, in one update. It waits for the lock and may end as a patch can. With no part left, it writes nothing. The values stay in the nodes' files until an operator runs `fencepost erase`.
       parameters:
         - { name: If-Match, in: header, description: The version that the entity must have., schema: { type: string } }
+        - { name: Idempotency-Key, in: header, description: Makes the deletion take effect once., schema: { type: string, minLength: 1, maxLength: 256 } }
       responses:
         "200":
           description: The version at which the entity has no part.
