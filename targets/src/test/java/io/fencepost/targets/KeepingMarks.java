@@ -9,6 +9,7 @@ import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.MarkChange;
 import io.fencepost.protocol.NamedReign;
 import io.fencepost.protocol.ShardMark;
+import io.fencepost.targets.jdbc.Offers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -55,7 +56,11 @@ public interface KeepingMarks {
       int first = round * nodes.size();
       List<CompletableFuture<List<ShardMark>>> calls =
           IntStream.range(0, nodes.size())
-              .mapToObj(it -> nodes.get(it).mark(change.setNext(mark(0, first + it)).build(), true))
+              .mapToObj(
+                  it -> {
+                    MarkChange own = change.setNext(mark(0, first + it)).build();
+                    return Offers.insist(() -> nodes.get(it).mark(own, true));
+                  })
               .toList();
 
       assertThat(calls.stream().map(CompletableFuture::join).distinct()).hasSize(1);

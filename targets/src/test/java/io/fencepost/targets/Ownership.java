@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.Offers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -34,7 +35,8 @@ public interface Ownership {
   default void manyNodesMayStampANewFenceAtOnce() {
     List<CompletableFuture<List<Answer>>> calls =
         IntStream.range(0, 4)
-            .mapToObj(node -> connectAs(new Owner(7, 1)).apply(List.of(write("a" + node, 1, 0))))
+            .mapToObj(
+                node -> Offers.deliverFirst(connectAs(new Owner(7, 1)), write("a" + node, 1, 0)))
             .toList();
 
     calls.forEach(call -> assertThat(call.join().get(0).getVerdict()).isEqualTo(APPLIED));

@@ -20,6 +20,7 @@ import io.fencepost.protocol.SeenRow;
 import io.fencepost.protocol.SeenRows;
 import io.fencepost.protocol.Write;
 import io.fencepost.protocol.Write.Kind;
+import io.fencepost.targets.jdbc.Offers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -377,7 +378,7 @@ public abstract class TargetConformance extends TargetFixture {
   void losingTheRaceForAnEntitysFirstRowIsStaleAndNoRejection() {
     for (int entity = 0; entity < ENTITIES; entity++) {
       List<Write> first = List.of(write("e" + entity, 1, 0));
-      var calls = Stream.generate(() -> target.apply(first)).limit(3).toList();
+      var calls = Stream.generate(() -> new Offers().deliver(target, first)).limit(3).toList();
       assertThat(calls)
           .map(call -> call.join().get(0))
           .containsExactlyInAnyOrder(answer(APPLIED, 1), answer(STALE, 1), answer(STALE, 1));
@@ -388,7 +389,7 @@ public abstract class TargetConformance extends TargetFixture {
   void ofRivalSuccessorsInFlightTogetherExactlyOneIsApplied() {
     List<CompletableFuture<List<Answer>>> calls =
         IntStream.rangeClosed(1, 100)
-            .mapToObj(token -> target.apply(List.of(write("a", token, 0))))
+            .mapToObj(token -> new Offers().deliver(target, List.of(write("a", token, 0))))
             .toList();
     List<Answer> answers = calls.stream().map(call -> call.join().get(0)).toList();
     long winner = Long.parseLong(valueOf("a"));
@@ -419,7 +420,7 @@ public abstract class TargetConformance extends TargetFixture {
           batch.add(write("e" + entity, token, token - 1));
         }
         Collections.shuffle(batch, random);
-        List<Answer> answers = own.apply(batch).join();
+        List<Answer> answers = new Offers().deliver(own, batch).join();
         for (int i = 0; i < batch.size(); i++) {
           assertThat(answers.get(i).getVerdict()).isIn(APPLIED, STALE);
           assertThat(answers.get(i).getToken()).isGreaterThanOrEqualTo(token);

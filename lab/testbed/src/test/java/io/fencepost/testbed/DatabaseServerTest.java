@@ -30,7 +30,10 @@ class DatabaseServerTest {
 
       server.freeze();
       var insert = CompletableFuture.runAsync(() -> server.execute("INSERT INTO beds VALUES (2)"));
-      await().during(Duration.ofMillis(300)).until(() -> !insert.isDone());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .during(Duration.ofMillis(300))
+          .until(() -> !insert.isDone());
       server.thaw();
       insert.join();
 

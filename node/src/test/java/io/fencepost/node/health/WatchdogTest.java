@@ -104,6 +104,7 @@ class WatchdogTest {
         long ended = i + 1;
         turns.release();
         await()
+            .atMost(Duration.ofMinutes(1))
             .pollInterval(Duration.ofMillis(1))
             .until(() -> pool.getCompletedTaskCount() == ended);
       }

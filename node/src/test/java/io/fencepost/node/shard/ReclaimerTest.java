@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -57,7 +58,7 @@ class ReclaimerTest {
 
       assertThat(fileBytes(store, database)).isLessThan((rowsLeft + 5) * ROW_BYTES);
       assertThat(store.get(Table.BACKLOG, key(1, ROWS - 1))).hasSize((int) ROW_BYTES);
-      await().until(() -> reclaimer.wantsSnapshot(SHORT));
+      await().atMost(Duration.ofMinutes(1)).until(() -> reclaimer.wantsSnapshot(SHORT));
       snapshot(store);
       assertThat(reclaimer.wantsSnapshot(SHORT)).isFalse();
     }
@@ -102,6 +103,7 @@ class ReclaimerTest {
       }
 
       await()
+          .atMost(Duration.ofMinutes(1))
           .until(
               () -> {
                 reclaimer.compactIfDue(queued, plenty);

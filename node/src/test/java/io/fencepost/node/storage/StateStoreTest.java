@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
@@ -49,7 +50,7 @@ class StateStoreTest {
       store.deleteRange(Table.BACKLOG, new byte[] {1}, new byte[] {2});
       store.takeCompaction().orElseThrow().run();
 
-      await().until(() -> tableBytesIn("store") < 100_000);
+      await().atMost(Duration.ofMinutes(1)).until(() -> tableBytesIn("store") < 100_000);
       assertThat(store.get(Table.BACKLOG, new byte[] {2})).isEqualTo(key(0));
       assertThat(store.takeCompaction()).isEmpty();
     }

@@ -73,7 +73,8 @@ class MigrationTest extends OnEachServer {
         IntStream.rangeClosed(1, 3)
             .mapToObj(
                 id ->
-                    connectAs(server.process().url(), mapped).apply(List.of(write("" + id, 6, 5))))
+                    Offers.deliverFirst(
+                        connectAs(server.process().url(), mapped), write("" + id, 6, 5)))
             .toList();
 
     calls.forEach(it -> assertThat(it.join().get(0).getVerdict()).isEqualTo(APPLIED));

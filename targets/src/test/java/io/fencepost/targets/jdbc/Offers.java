@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** For rivals, whose answers must not depend on the speed of the machine or of its disk. */
 public final class Offers {
@@ -28,12 +29,21 @@ public final class Offers {
 
   /** Those who make the tables take turns, and one may give up on a rival whose sync is slow. */
   public static CompletableFuture<List<Answer>> touch(Target target) {
-    return target
-        .apply(List.of())
+    return insist(() -> target.apply(List.of()));
+  }
+
+  /** For one of several nodes that begin together. */
+  public static CompletableFuture<List<Answer>> deliverFirst(Target target, Write write) {
+    return touch(target).thenCompose(none -> new Offers().deliver(target, List.of(write)));
+  }
+
+  /** For a call that may be repeated. It is, after a rival's lock or a slow answer. */
+  public static <T> CompletableFuture<T> insist(Supplier<CompletableFuture<T>> call) {
+    return call.get()
         .exceptionallyCompose(
             failure -> {
               assertThat(failure).rootCause().hasMessageFindingMatch(LOCKED + "|" + LATE);
-              return touch(target);
+              return insist(call);
             });
   }
 

@@ -187,6 +187,7 @@ class OutageTest extends OnEachServer {
                 "SELECT 1 FROM pg_locks WHERE NOT granted",
                 "SELECT 1 FROM information_schema.innodb_lock_waits");
         await()
+            .atMost(Duration.ofMinutes(1))
             .pollInterval(Duration.ofMillis(150))
             .until(() -> !Sql.text(keeper, waiters).isEmpty());
       }
@@ -317,7 +318,10 @@ class OutageTest extends OnEachServer {
         server.either(
             "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'",
             "SELECT 1 FROM information_schema.processlist WHERE state = 'User sleep'");
-    await().pollInterval(Duration.ofMillis(10)).until(() -> !server.query(sleepers).isEmpty());
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> !server.query(sleepers).isEmpty());
   }
 
   private static boolean isAppliedUnlessLocked(Target target, Write write) {

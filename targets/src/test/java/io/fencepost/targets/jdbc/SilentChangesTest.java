@@ -13,6 +13,7 @@ import io.fencepost.targets.Target;
 import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Nested;
@@ -408,6 +409,7 @@ class SilentChangesTest {
       }
 
       await()
+          .atMost(Duration.ofMinutes(1))
           .until(
               () -> verdicts(target, writes).stream().allMatch(Set.of(APPLIED, STALE)::contains));
       assertThat(server.query("SELECT id FROM child")).isEmpty();

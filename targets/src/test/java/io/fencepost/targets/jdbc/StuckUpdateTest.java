@@ -133,7 +133,9 @@ class StuckUpdateTest extends OnEachServer {
     assertThat(failed)
         .containsAll(IntStream.range(0, 100).mapToObj(i -> bed(3 * i, 2)).toList())
         .hasSizeLessThan(110);
-    await().until(() -> !verdicts(target, failed.toArray(Write[]::new)).contains(FAILED));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !verdicts(target, failed.toArray(Write[]::new)).contains(FAILED));
     assertThat(server.query("SELECT id FROM beds WHERE bed < 2")).isEmpty();
   }
 

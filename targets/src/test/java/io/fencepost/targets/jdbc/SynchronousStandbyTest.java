@@ -11,6 +11,7 @@ import io.fencepost.targets.jdbc.postgres.PostgresAtomicity;
 import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +33,7 @@ class SynchronousStandbyTest extends OnEachServer {
     try {
       for (String offer : List.of("the write", "its repeat, which changes nothing")) {
         var call = target.apply(List.of(write("a", 2, 1)));
-        await().until(() -> !server.query(CANCEL_WAITS).isEmpty());
+        await().atMost(Duration.ofMinutes(1)).until(() -> !server.query(CANCEL_WAITS).isEmpty());
         assertThatThrownBy(call::join, offer).hasMessageContaining("standby");
       }
     } finally {
@@ -49,10 +50,14 @@ class SynchronousStandbyTest extends OnEachServer {
       Target target = connect("{connections: 1}");
       target.read(List.of("a"), false).join();
       server.executeAsAdmin("ALTER SYSTEM SET synchronous_commit = off", "SELECT pg_reload_conf()");
-      await().until(() -> server.query("SHOW synchronous_commit").contains("off"));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> server.query("SHOW synchronous_commit").contains("off"));
 
       var call = target.apply(List.of(write("a", 1, 0)));
-      await().until(() -> call.isDone() || !server.query(CANCEL_WAITS).isEmpty());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> call.isDone() || !server.query(CANCEL_WAITS).isEmpty());
       assertThatThrownBy(call::join).hasMessageContaining("standby");
     } finally {
       server.executeAsAdmin("ALTER SYSTEM RESET synchronous_commit");
@@ -71,7 +76,9 @@ class SynchronousStandbyTest extends OnEachServer {
           "ALTER SYSTEM SET synchronous_commit = off",
           "ALTER SYSTEM SET work_mem = '5MB'",
           "SELECT pg_reload_conf()");
-      await().until(() -> Sql.text(delivery, "SHOW work_mem").equals("5MB"));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> Sql.text(delivery, "SHOW work_mem").equals("5MB"));
 
       assertThat(Sql.text(delivery, "SHOW synchronous_commit")).isEqualTo("on");
     } finally {

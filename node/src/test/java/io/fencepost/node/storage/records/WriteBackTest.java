@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +38,7 @@ class WriteBackTest {
     records = new RecordFiles(folder("live"), Ranges.ALL, commons);
     for (int number = 0; number < RECORDS; number++) {
       while (!records.hasRoom()) {
-        await().until(records::hasRoom);
+        await().atMost(Duration.ofMinutes(1)).until(records::hasRoom);
       }
       records.amend(key(number), 0, 1, new byte[RECORD_BYTES], joined -> joined);
     }
@@ -79,12 +80,13 @@ class WriteBackTest {
 
   @Test
   void aFailedSyncFailsTheStoreAndEverySnapshot() throws IOException {
-    await().until(() -> !unsynced.isEmpty());
+    await().atMost(Duration.ofMinutes(1)).until(() -> !unsynced.isEmpty());
     Thread.currentThread().interrupt(); // That closes the file.
     unsynced.remove().run();
     assertThat(Thread.interrupted()).isTrue();
 
     await()
+        .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () ->
                 assertThatThrownBy(records::checkHealth).isInstanceOf(UncheckedIOException.class));

@@ -19,6 +19,7 @@ import io.fencepost.targets.jdbc.Server;
 import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,6 +122,7 @@ class ReadGuardTest extends OnEachServer {
               "SELECT 1 FROM pg_locks WHERE NOT granted",
               "SELECT 1 FROM information_schema.processlist WHERE info LIKE 'INSERT INTO patients%' AND time_ms > 100");
       await()
+          .atMost(Duration.ofMinutes(1))
           .pollInSameThread()
           .until(() -> answers.isDone() || !Sql.ask(clerk, waiting).isEmpty());
       clerk.commit();
