@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.Offers;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -51,7 +52,8 @@ public abstract class TargetFixture {
   }
 
   List<Answer> offer(Write... writes) {
-    return target.apply(List.of(writes)).join();
+    List<Write> batch = List.of(writes);
+    return new Offers().settle(target, batch, target.apply(batch).join()).join();
   }
 
   List<HeldRow> pageAll(int mostRows) {

@@ -59,7 +59,8 @@ public final class Offers {
         .thenCompose(answers -> settle(target, batch, answers));
   }
 
-  private CompletableFuture<List<Answer>> settle(
+  /** Offers again what those answers have left open. */
+  public CompletableFuture<List<Answer>> settle(
       Target target, List<Write> batch, List<Answer> answers) {
     List<Integer> open = new ArrayList<>();
     for (int i = 0; i < batch.size(); i++) {
