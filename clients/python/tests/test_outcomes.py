@@ -10,7 +10,7 @@ from functools import partial
 from http import HTTPMethod, HTTPStatus
 from typing import Any
 
-from fencepost import Change, EntityRecord, Event, Fencepost, RefusedError, UnknownOutcomeError, UpdateResult
+from fencepost import Change, EntityRecord, Event, Fencepost, RefusedError, UnknownOutcomeError, UnknownPartError, UpdateResult
 
 from .scripted import FREEZE, HANG_UP, STAY_SILENT, ScriptedTest, grant, refused, saved
 
@@ -93,6 +93,18 @@ class Outcomes(ScriptedTest):
         self.script["patch"] = [self.too_late(refused("BUSY"))]
         self.assertRaisesRegex(RefusedError, "BUSY", self.client.patch, "k", VISIT)
         self.assertRaises(UnknownOutcomeError, self.client.patch, "k", VISIT, idempotency_key="mine")
+        self.script["patch"] = [refused("FORBIDDEN")]
+        self.assertRaisesRegex(RefusedError, "FORBIDDEN", self.client.patch, "k", VISIT)
+        self.assertRaises(UnknownOutcomeError, self.client.patch, "k", VISIT, idempotency_key="mine")
+
+    def test_a_patch_shows_no_unknown_part_as_absent(self) -> None:
+        answer = {"version": 1, "parts": {"a": 1}, "only": ["a", "absent", "away"], "unknown_parts": ["away"]}
+        self.script["patch"] = [(200, answer)]
+        parts = self.client.patch("k", VISIT, only=["a", "absent", "away", "left out"]).parts
+        self.assertEqual((parts["a"], parts.get("absent")), (1, None))
+        self.assertRaises(UnknownPartError, parts.get, "away")
+        self.assertRaises(UnknownPartError, parts.get, "left out")
+        self.assertRaises(UnknownPartError, dict, parts)
 
     def test_a_failure_to_connect_leaves_no_doubt(self) -> None:
         closed = self.enterContext(socket.socket())

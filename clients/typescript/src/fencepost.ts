@@ -17,7 +17,7 @@ import { Scope } from "./scope.js";
 import { update, type UpdateFunction, type UpdateResult } from "./update.js";
 
 /** The refusals that can come without a look at a patch's receipt. */
-const WITHOUT_RECEIPT = ["BUSY", "NO_QUORUM", "ABORTED"];
+const WITHOUT_RECEIPT = ["BUSY", "NO_QUORUM", "FORBIDDEN", "ABORTED"];
 
 /**
  * A client of one cluster. Keep one for each process. It holds nothing that must be closed.

@@ -2,7 +2,7 @@ import { isRefusal } from "./errors.js";
 import { stringify, type Json, type JsonNumber } from "./json.js";
 import { ASKING_THE_TIME, MadeUpKeys } from "./keys.js";
 import { naming, wholeNumber, type PatchOptions } from "./options.js";
-import { recordIn, type AnyParts } from "./record.js";
+import { recordIn, type AnyParts, type EntityRecord } from "./record.js";
 import type { Request, Router } from "./router.js";
 import type { Scope } from "./scope.js";
 
@@ -24,7 +24,10 @@ export type Patch<Parts extends object = AnyParts> = {
 export interface PatchResult<Parts extends object = AnyParts> {
   /** The patch's token or, if it had nothing but tests, the version that passed them. */
   readonly version: number;
-  /** The parts that it did not merely test, as it left them. One that it deleted is `null`. */
+  /**
+   * The parts that it did not merely test, as it left them. One that it deleted is `null`. Looking
+   * at a part of `only` that is unknown or hidden throws an `UnknownPartError`.
+   */
   readonly parts: { [Name in keyof Parts]?: Parts[Name] | null };
 }
 
@@ -73,7 +76,7 @@ export function patchRequest<Parts extends object>(
     nextCopy: () => ({ method: "PATCH", path, headers, body }),
     read(answer) {
       const record = recordIn<Parts>(answer);
-      return record && { version: record.version, parts: record.knownParts() };
+      return record && { version: record.version, parts: partsOf(record, only ?? []) };
     },
     hear,
     takeNewKey() {
@@ -84,6 +87,21 @@ export function patchRequest<Parts extends object>(
       return options.idempotencyKey === undefined;
     },
   };
+}
+
+function partsOf<Parts extends object>(
+  record: EntityRecord<Parts>,
+  askedFor: readonly string[],
+): Partial<Parts> {
+  const parts = record.knownParts();
+  for (const database of askedFor) {
+    // The answer to a repeat may hold fewer parts than it has asked for.
+    if (record.unknownParts.includes(database) || record.only?.includes(database) === false) {
+      const get = () => record.part(database as keyof Parts & string);
+      Object.defineProperty(parts, database, { get, enumerable: true, configurable: true });
+    }
+  }
+  return parts;
 }
 
 /** @internal */

@@ -40,7 +40,37 @@ const SPOILERS = {
   "becomes a gateway's success": async () => Buffer.from(`${BAD_GATEWAY}`.replace("502", "200")),
 };
 
+function always(status: number, body: object): Rule {
+  const json = JSON.stringify(body);
+  const head = `HTTP/1.1 ${status} X\r\ncontent-type: application/json\r\ncontent-length: ${json.length}`;
+  return async (request) =>
+    request.kind === "patch" ? Buffer.from(`${head}\r\n\r\n${json}`) : request.forward();
+}
+
 describe("outcomes", { concurrency: true }, () => {
+  it("shows no unknown part of a patch as absent", async (t) => {
+    const only = ["a", "absent", "away"];
+    const answer = { version: 1, parts: { a: 1 }, only, unknown_parts: ["away"] };
+    const client = connect((await Proxies.start(t, always(200, answer))).urls);
+    const result = await client.patch(newKey(), VISIT, { only: [...only, "leftOut"] as never });
+    const parts = result.parts as Record<string, unknown>;
+
+    assert.deepEqual([parts["a"], parts["absent"]], [1, undefined]);
+    assert.throws(() => parts["away"], UnknownPartError);
+    assert.throws(() => parts["leftOut"], UnknownPartError);
+  });
+
+  it("does not call a forbidden patch refused if its key may have been saved", async (t) => {
+    const answer = { outcome: "refused", code: "FORBIDDEN", detail: "It may not write." };
+    const client = connect((await Proxies.start(t, always(403, answer))).urls);
+
+    await assertRefused(client.patch(newKey(), VISIT), "FORBIDDEN");
+    await assert.rejects(
+      client.patch(newKey(), VISIT, { idempotencyKey: "mine" }),
+      UnknownOutcomeError,
+    );
+  });
+
   it("names the actor in each read, lock and write", async (t) => {
     const named: string[] = [];
     const proxies = await Proxies.start(t, (request) => {

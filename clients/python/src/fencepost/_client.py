@@ -19,7 +19,7 @@ from ._router import PASSING, Kind
 from ._timing import Deadline
 from ._update import Update, UpdateFunction
 from ._values import Deliveries, Delivery, EntityRecord, Event, PatchResult, UpdateResult
-from ._values import Body, deliveries_in, record_in, write_body
+from ._values import Body, deliveries_in, patch_result, record_in, write_body
 
 # A node lets nobody wait longer for a lock, and keeps a commit's receipt no longer.
 _MAX_TIMEOUT_MS = 600_000
@@ -146,12 +146,12 @@ class Fencepost:
             with self._background.call():
                 record = self._background.run(send(_FURTHER_IDENTITIES))
         except RefusedError as refusal:
-            if idempotency_key and refusal.code in PASSING:
+            if idempotency_key and refusal.code in (*PASSING, "FORBIDDEN"):
                 raise UnknownOutcomeError(
                     "This call wrote nothing, but an earlier one with its key may have. Repeat it with the same key."
                 ) from refusal
             raise
-        return PatchResult(record.version, record.known_parts)
+        return patch_result(record, wanted.get("only", ()))
 
     async def _ask_the_time(self, path: str, patch: bytes, deadline: Deadline) -> None:
         """A misdated patch whose answer is lost could never be settled."""

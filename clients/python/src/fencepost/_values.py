@@ -1,6 +1,6 @@
 """What the calls take and give, and how each is read from an answer."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -72,10 +72,34 @@ class UpdateResult:
 
 @dataclass(frozen=True)
 class PatchResult:
-    """The patch's token, and the parts that it did not merely test or those of `only`, as it left them."""
+    """The patch's token, and the parts that it did not merely test or those of `only`, as it left them.
+
+    Looking at a part of `only` that is unknown or hidden raises `UnknownPartError`.
+    """
 
     version: int
     parts: Mapping[str, Any] = field(repr=False)
+
+
+@dataclass(frozen=True, eq=False)
+class _PartlyKnown(Mapping[str, Any]):
+    record: EntityRecord
+    unknown: Sequence[str]
+
+    def __getitem__(self, database: str) -> Any:
+        return self.record.part(database) if database in self.unknown else self.record.known_parts[database]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter([*self.record.known_parts, *self.unknown])
+
+    def __len__(self) -> int:
+        return len(self.record.known_parts) + len(self.unknown)
+
+
+def patch_result(record: EntityRecord, asked_for: Sequence[str]) -> PatchResult:
+    """The answer to a repeat may hold fewer parts than it has asked for."""
+    unknown = [it for it in asked_for if it in record.unknown_parts or (record.only is not None and it not in record.only)]
+    return PatchResult(record.version, _PartlyKnown(record, unknown) if unknown else record.known_parts)
 
 
 @dataclass(frozen=True)

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all databases hold for one entity, as of one version. Immutable.
@@ -28,13 +29,16 @@ public final class EntityRecord {
   private final List<Part> parts;
   private final boolean preview;
 
-  /** False for a patch's answer, which never claims to hold all parts. */
-  private final boolean isWhole;
+  /**
+   * Those that a patch's answer claims to hold beyond what it has changed. Null for any other
+   * record, which claims to hold all parts.
+   */
+  private final @Nullable List<String> claimed;
 
   private EntityRecord(
-      io.fencepost.protocol.EntityRecord answer, boolean isWhole, boolean preview) {
+      io.fencepost.protocol.EntityRecord answer, @Nullable List<String> claimed, boolean preview) {
     this.answer = answer;
-    this.isWhole = isWhole;
+    this.claimed = claimed;
     this.preview = preview;
     version = answer.getVersion();
     parts = answer.getPartsList();
@@ -44,20 +48,20 @@ public final class EntityRecord {
     this.version = version;
     this.parts = parts;
     answer = before.answer;
-    isWhole = before.isWhole;
+    claimed = before.claimed;
     preview = before.preview;
   }
 
   static EntityRecord of(io.fencepost.protocol.EntityRecord record) {
-    return new EntityRecord(record, /* isWhole= */ true, /* preview= */ false);
+    return new EntityRecord(record, /* claimed= */ null, /* preview= */ false);
   }
 
   static EntityRecord of(Granted granted) {
-    return new EntityRecord(granted.getRecord(), /* isWhole= */ true, granted.getPreview());
+    return new EntityRecord(granted.getRecord(), /* claimed= */ null, granted.getPreview());
   }
 
-  static EntityRecord changedBy(Saved patch) {
-    return new EntityRecord(Records.in(patch), /* isWhole= */ false, /* preview= */ false);
+  static EntityRecord changedBy(Saved patch, @Nullable List<String> only) {
+    return new EntityRecord(Records.in(patch), only == null ? List.of() : only, /* preview= */ false);
   }
 
   /**
@@ -134,13 +138,17 @@ public final class EntityRecord {
    * @throws UnknownPartException if that would leave out any part that is unknown
    */
   public Map<String, String> parts() {
-    if (isWhole && answer.hasOnly()) {
+    if (claimed != null) {
+      claimed.forEach(this::partBytes);
+      return knownParts();
+    }
+    if (answer.hasOnly()) {
       throw UnknownPartException.notAskedFor(answer.getOnly().getDatabasesList());
     }
-    if (isWhole && !hiddenParts().isEmpty()) {
+    if (!hiddenParts().isEmpty()) {
       throw UnknownPartException.hidden(hiddenParts());
     }
-    if (isWhole && !unknownParts().isEmpty()) {
+    if (!unknownParts().isEmpty()) {
       throw UnknownPartException.importing(unknownParts());
     }
     return knownParts();

@@ -7,6 +7,7 @@ import io.fencepost.protocol.Response;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 final class PatchOperation extends Operation<EntityRecord> {
@@ -38,14 +39,14 @@ final class PatchOperation extends Operation<EntityRecord> {
   }
 
   /**
-   * A key makes one write of all the calls that carry it, in any process. These two refusals come
+   * A key makes one write of all the calls that carry it, in any process. These refusals come
    * without a look at its receipt, so an earlier call may well have been saved.
    */
   @Override
   Throwable asTold(Throwable failure) {
     if (patch.message().hasIdempotencyKey()
         && failure instanceof RefusedException refused
-        && (refused.isRefusal(Code.BUSY) || refused.isRefusal(Code.NO_QUORUM))) {
+        && Stream.of(Code.BUSY, Code.NO_QUORUM, Code.FORBIDDEN).anyMatch(refused::isRefusal)) {
       return new UnknownOutcomeException(
               "This call wrote nothing, but an earlier one with its key may have. Repeat it with the same key. "
                   + refused.getMessage())
@@ -85,7 +86,7 @@ final class PatchOperation extends Operation<EntityRecord> {
   }
 
   private void saved(Response response) {
-    succeed(EntityRecord.changedBy(response.getSaved()));
+    succeed(EntityRecord.changedBy(response.getSaved(), options.only()));
   }
 
   private void failed(FencepostException failure) {

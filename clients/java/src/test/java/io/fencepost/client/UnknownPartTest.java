@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.PartNames;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.fencepost.protocol.RowWait;
@@ -84,6 +85,24 @@ class UnknownPartTest extends ScriptedCluster {
     assertThat(patch.getAllowUnknownParts()).isTrue();
     assertThat(patched.join().parts()).isEmpty();
     assertThatThrownBy(() -> patched.join().part("lab")).isInstanceOf(UnknownPartException.class);
+  }
+
+  @Test
+  void aPatchNeverShowsAPartThatItHasAskedForAsAbsentUnlessItIs() {
+    Saved.Builder absent = Saved.newBuilder().setOnly(PartNames.newBuilder().addDatabases("lab"));
+    Saved.Builder forAnotherCopy = Saved.newBuilder().setOnly(PartNames.getDefaultInstance());
+
+    assertThat(patchAskingForLab(absent).parts()).isEmpty();
+    for (Saved.Builder answer : List.of(absent.clone().addUnknownParts("lab"), forAnotherCopy)) {
+      assertThatThrownBy(patchAskingForLab(answer)::parts).isInstanceOf(UnknownPartException.class);
+    }
+  }
+
+  private EntityRecord patchAskingForLab(Saved.Builder answer) {
+    Patch patch = Patch.create().increment("billing", "/n", 1);
+    var patched = client.patchAsync(PATIENT, client.options().withOnly("lab"), patch);
+    first.answer(first.expect(PATCH), Response.newBuilder().setSaved(answer));
+    return patched.join();
   }
 
   @Test
