@@ -5,7 +5,10 @@ import io.fencepost.testbed.DatabaseServer.Kind;
 import io.fencepost.testbed.ServerFolder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.LocalCluster;
 import java.util.List;
 
 /**
@@ -73,6 +76,15 @@ enum StoredCluster {
             SERVER_MEGABYTES);
     server.restart();
     return server;
+  }
+
+  /** From the nodes' next start on. */
+  static void takeSnapshotsOften(LocalCluster cluster) throws IOException {
+    for (ClusterProcess node : cluster.nodes()) {
+      Path config = cluster.directory().resolve("config/" + node.name() + ".json");
+      String settings = "\"settings\" : {\"snapshot_bytes\": 16384}";
+      Files.writeString(config, Files.readString(config).replace("\"settings\" : { }", settings));
+    }
   }
 
   /** Sends a request until its answer is final. An election or a restart may be under way. */

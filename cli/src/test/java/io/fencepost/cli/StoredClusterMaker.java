@@ -113,11 +113,7 @@ final class StoredClusterMaker {
 
   private void takeSnapshotsOften() throws Exception {
     run("cluster", "down");
-    for (ClusterProcess process : cluster.nodes()) {
-      Path config = ORIGIN.resolve("config/" + process.name() + ".json");
-      String settings = "\"settings\" : {\"snapshot_bytes\": 16384}";
-      Files.writeString(config, Files.readString(config).replace("\"settings\" : { }", settings));
-    }
+    StoredCluster.takeSnapshotsOften(cluster);
     run("cluster", "up");
   }
 
