@@ -1,5 +1,7 @@
 package io.fencepost.cli;
 
+import io.fencepost.harness.cluster.ClusterProcess;
+import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.testbed.DatabaseServer;
 import io.fencepost.testbed.DatabaseServer.Kind;
 import io.fencepost.testbed.ServerFolder;
@@ -7,8 +9,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import io.fencepost.harness.cluster.ClusterProcess;
-import io.fencepost.harness.cluster.LocalCluster;
 import java.util.List;
 
 /**

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.fencepost.harness.cluster.ClusterProcess;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.testbed.DatabaseServer;
 import io.fencepost.testbed.DatabaseServer.Kind;

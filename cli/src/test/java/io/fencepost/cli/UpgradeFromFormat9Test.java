@@ -27,7 +27,9 @@ class UpgradeFromFormat9Test extends FullStopUpgradeTest {
   void aRewindSendsTheUpdatesThatTheEarlierVersionHasKept() throws Exception {
     OtherBuild earlier = OtherBuild.of(RELEASE);
     String databases = "--databases=" + DATABASE + ",records";
-    earlier.run(folder, "cluster", "up", "--port=0", "--nodes=1", "--shards=1", databases).assertSucceeded();
+    earlier
+        .run(folder, "cluster", "up", "--port=0", "--nodes=1", "--shards=1", databases)
+        .assertSucceeded();
     LocalCluster cluster = LocalCluster.open(folder);
     Path store = cluster.process(DATABASE).data();
     Path copy = folder.resolve("copy");
@@ -85,7 +87,13 @@ class UpgradeFromFormat9Test extends FullStopUpgradeTest {
   private static void put(LocalCluster cluster, int patient, String database, String text) {
     String body = "{\"parts\": {\"%s\": [{\"op\": \"add\", \"path\": \"\", \"value\": \"%s\"}]}}";
     HttpNode node = new HttpNode(cluster.process("node-1"));
-    StoredCluster.insist(node, "PATCH", StoredCluster.pathOf(patient), body.formatted(database, text), database + text.hashCode()).ok();
+    StoredCluster.insist(
+            node,
+            "PATCH",
+            StoredCluster.pathOf(patient),
+            body.formatted(database, text),
+            database + text.hashCode())
+        .ok();
   }
 
   private static void awaitDelivery(LocalCluster cluster) {

@@ -105,7 +105,7 @@ final class Verdicts {
   }
 
   private boolean follows(QueueEntry entry, Chain chain, long token) {
-    return Restored.wentOnFrom(queue.database(), entry.token(), token)
+    return Restored.wentOnFrom(queue, entry.token(), token)
         || isOurs(chain, token)
         || queue.resumptions().goesOnFrom(entry, token);
   }

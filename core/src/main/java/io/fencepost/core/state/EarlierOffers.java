@@ -63,6 +63,12 @@ public final class EarlierOffers {
     return update.token() <= Math.max(database.getRestoredThrough(), known.getLostPastThrough());
   }
 
+  /** Whether a leader may have given the row that token after it had made the update void. */
+  boolean mayHaveBeenVoided(long updateToken, long rowToken) {
+    return known.getVoidableTailsList().stream()
+        .anyMatch(tail -> VoidableTail.leavesOpen(tail, updateToken, rowToken));
+  }
+
   /**
    * For an answer that confirms the update: what to record, if a past that a restore or an override
    * has lost may have delivered its token alone.

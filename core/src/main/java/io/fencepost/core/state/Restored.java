@@ -45,10 +45,13 @@ public final class Restored {
 
   /**
    * Whether a row's higher token shows that the old cluster delivered that update. Beyond a leap it
-   * does not, since an override or another restore may have gone on without the update.
+   * does not, since an override or another restore may have gone on without the update. Nor does it
+   * for the {@link VoidableTail} of a surviving node's log.
    */
-  public static boolean wentOnFrom(Database database, long updateToken, long rowToken) {
-    return isFromBefore(database, updateToken) && !leapLiesBetween(updateToken, rowToken);
+  public static boolean wentOnFrom(ApplyQueue queue, long updateToken, long rowToken) {
+    return isFromBefore(queue.database(), updateToken)
+        && !leapLiesBetween(updateToken, rowToken)
+        && !queue.earlierOffers().mayHaveBeenVoided(updateToken, rowToken);
   }
 
   /** The highest token of a past whose receipts are lost, as far as the description tells. */

@@ -1,6 +1,7 @@
 package io.fencepost.node.salvage;
 
 import io.fencepost.core.state.ShardState;
+import io.fencepost.core.state.VoidableTail;
 import io.fencepost.node.log.Splits;
 import io.fencepost.node.storage.StateStore;
 import io.fencepost.protocol.HashRange;
@@ -27,6 +28,7 @@ final class Salvage {
   private final StateStore store;
   private final Path folder;
   private final SalvagedCopies.Builder copies = SalvagedCopies.newBuilder();
+  private final VoidableTail tail = new VoidableTail();
   private Members members;
 
   /**
@@ -50,6 +52,7 @@ final class Salvage {
     ShardImage first = log.snapshot().map(store::load).orElse(ShardImage.getDefaultInstance());
     ShardState state = new ShardState(store, first);
     for (Entry entry : log.entries()) {
+      tail.reached(state.tokenCeiling());
       members = Objects.requireNonNullElse(entry.members(), members);
       if (!entry.command().isEmpty()) {
         store.whenRoom().join();
@@ -78,8 +81,9 @@ final class Salvage {
   }
 
   private void save(int shard, ShardImage image) {
+    ShardImage marked = tail.markedIn(image);
     try {
-      store.beginSnapshot(() -> image, Files.createDirectory(snapshotIn(folder, shard))).run();
+      store.beginSnapshot(() -> marked, Files.createDirectory(snapshotIn(folder, shard))).run();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

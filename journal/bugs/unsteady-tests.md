@@ -1,0 +1,13 @@
+# Five tests failed now and then, and nothing was broken
+
+**Who found it.** CI showed three failures. An independent check of the tests found their causes, and two more. Its patches were read by someone who had not written them, who confirmed that each is as strict.
+
+| test | cause | now |
+| --- | --- | --- |
+| `DeliveryTest`, the race of four couriers | 64 calls had to end within their 10 s | A late call is offered again, as a courier does. The trigger must also have seen every write, which is new |
+| `StreamLimitsTest`, 20,000 waiters | A stall of a second lets the shard refuse what it has not begun | The waiters come by thousands, only `overloaded` is asked again, and status must count all 20,000 |
+| The demo | A late node asked for its shards just after the cluster was called ready | A new local cluster waits for those hand-backs |
+| Any test of `targets` | A closed target's calls went on into the next test's database | The emptying waits for them |
+| Races of couriers | One sync outlasted PostgreSQL's lock wait | What met a rival's lock is offered again |
+
+**The queue of tests** also leaves a quarter of a large machine idle, and gives the heavy classes four cores. It reruns nothing.
