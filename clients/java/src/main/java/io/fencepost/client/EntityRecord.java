@@ -61,7 +61,8 @@ public final class EntityRecord {
   }
 
   static EntityRecord changedBy(Saved patch, @Nullable List<String> only) {
-    return new EntityRecord(Records.in(patch), only == null ? List.of() : only, /* preview= */ false);
+    return new EntityRecord(
+        Records.in(patch), only == null ? List.of() : only, /* preview= */ false);
   }
 
   /**

@@ -126,7 +126,9 @@ public final class PatchTurn {
   /** The names of the databases whose parts the n-th patch has written. None if it did not run. */
   public List<String> partsWrittenBy(int n) {
     List<Integer> written =
-        results.stream().skip(n).limit(1)
+        results.stream()
+            .skip(n)
+            .limit(1)
             .flatMap(it -> it.step().getPartsList().stream())
             .filter(it -> !it.getKeepsValue())
             .map(StepPart::getDatabase)
@@ -214,7 +216,10 @@ public final class PatchTurn {
   }
 
   private List<Integer> databasesWithParts() {
-    return databaseIds.values().stream().filter(it -> !record.value(it).isEmpty()).sorted().toList();
+    return databaseIds.values().stream()
+        .filter(it -> !record.value(it).isEmpty())
+        .sorted()
+        .toList();
   }
 
   private void addWanted(PartNames only, Saved.Builder saved) {

@@ -413,7 +413,9 @@ final class Patches implements Turns {
           reign.proposals().isShortOfDisk()
               ? reign.proposals().whyFull()
               : receiptBudget.refusalOf(patch);
-      Failure full = lackOfBacklogRoom(waiter.call, patch.getDeletesAll() ? deleted : waiter.call.patchedDatabases());
+      Failure full =
+          lackOfBacklogRoom(
+              waiter.call, patch.getDeletesAll() ? deleted : waiter.call.patchedDatabases());
       if (barred != null) {
         turnAway(waiter, barred);
       } else if (noRoom != null) {

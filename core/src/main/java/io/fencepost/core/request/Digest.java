@@ -44,7 +44,9 @@ public enum Digest {
   private long ofPatch(Patch patch) {
     long condition = patch.hasIfVersion() ? patch.getIfVersion() : -1;
     return RunningHash.next(
-        patch.getDeletesAll() ? 1 : 0, condition, of(patch.getPartsList()) + ofEvents(patch.getEventsList()));
+        patch.getDeletesAll() ? 1 : 0,
+        condition,
+        of(patch.getPartsList()) + ofEvents(patch.getEventsList()));
   }
 
   /** 0 for none, so that an earlier version's receipts still fit. */

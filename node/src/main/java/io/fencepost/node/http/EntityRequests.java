@@ -91,7 +91,8 @@ public final class EntityRequests {
     if (body.length > 0) {
       throw Problem.invalid("A DELETE has no body.");
     }
-    return EntityCall.of(request.setPatch(withHeaders(Patch.newBuilder().setDeletesAll(true), headers)));
+    return EntityCall.of(
+        request.setPatch(withHeaders(Patch.newBuilder().setDeletesAll(true), headers)));
   }
 
   private static EntityCall write(Request.Builder request, Body body) {
