@@ -31,7 +31,7 @@ class DeletionTest {
     long version = shard.ask(deletion("gone")).getSaved().getVersion();
     assertThat(parts()).isEmpty();
     shard.ask(patch("b", increment("pharmacy")));
-    shard.beginAnotherReign();
+    shard.interruptReign(Duration.ZERO, Duration.ZERO);
 
     assertThat(shard.ask(deletion("gone")).getSaved().getVersion()).isPositive().isEqualTo(version);
     assertThat(parts()).containsExactly("pharmacy");

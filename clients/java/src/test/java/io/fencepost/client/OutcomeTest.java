@@ -236,7 +236,7 @@ class OutcomeTest extends ScriptedCluster {
     first.refuseForGood(first.expect(PATCH), Code.PRECONDITION_FAILED);
     assertRefused(failedTest, Code.PRECONDITION_FAILED);
 
-    for (Code code : List.of(Code.BUSY, Code.NO_QUORUM, Code.FORBIDDEN)) {
+    for (Code code : List.of(Code.FORBIDDEN, Code.BUSY, Code.NO_QUORUM)) {
       var repeat = client.patchAsync(PATIENT, within(5), keyed);
       first.failCopy(first.expect(PATCH), code);
       loop.advance(Duration.ofMillis(5));
