@@ -3,6 +3,7 @@ package io.fencepost.node.kept;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.port.KeptUpdates.Trimmed;
@@ -24,6 +25,7 @@ import io.fencepost.raft.log.EntryPlace;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +83,8 @@ public final class KeptFiles implements AutoCloseable {
   private final AtomicBoolean isWoken = new AtomicBoolean();
   private final ArrayDeque<Awaited> awaited = new ArrayDeque<>();
   private final CompletableFuture<KeptSources> sources = new CompletableFuture<>();
-  private volatile Optional<List<Integer>> listed = Optional.empty();
+  private volatile Optional<List<Database>> listed = Optional.empty();
+  private volatile Supplier<List<String>> fenceAlarms = List::of;
   private volatile StandingsReport told = StandingsReport.getDefaultInstance();
   private volatile long toldMillis;
   private volatile long yieldingBytes;
@@ -148,7 +151,7 @@ public final class KeptFiles implements AutoCloseable {
         0,
         0,
         () -> {
-          standings.note(shard, view, keepsUp);
+          standings.note(shard, view, keepsUp, withoutFence());
           writer.note(view);
         });
   }
@@ -200,6 +203,13 @@ public final class KeptFiles implements AutoCloseable {
     return sources.copy();
   }
 
+  /**
+   * @param names of the databases whose fence is missing or another's, as far as this node knows
+   */
+  public void heedFenceAlarms(Supplier<List<String>> names) {
+    fenceAlarms = names;
+  }
+
   /** For a peer. */
   public StandingsReport standings() {
     return now() - toldMillis < TOLD_MILLIS ? told : StandingsReport.getDefaultInstance();
@@ -207,7 +217,7 @@ public final class KeptFiles implements AutoCloseable {
 
   /** These get a report even while nothing of theirs is kept. All others have been removed. */
   public void expect(List<Database> databases) {
-    listed = Optional.of(databases.stream().map(Database::getId).toList());
+    listed = Optional.of(databases);
   }
 
   public List<KeptReport> report() {
@@ -283,9 +293,14 @@ public final class KeptFiles implements AutoCloseable {
     write();
     reader.forgetOldListings();
     standings.forgetOld();
-    writer.review(this::standingOf, budget.review(room.get(), writer.bytesOnDisk()));
+    Map<Integer, Standing> shown = standings.all();
+    writer.review(
+        database -> standingOf(database, shown), budget.review(room.get(), writer.bytesOnDisk()));
     yieldingBytes = writer.yieldingBytes();
-    reports = keepsAny() ? writer.report(listed.orElse(List.of())) : List.of();
+    reports =
+        keepsAny()
+            ? writer.report(Lists.transform(listed.orElse(List.of()), Database::getId))
+            : List.of();
     told =
         StandingsReport.newBuilder()
             .addAllShards(standings.firstHand())
@@ -295,27 +310,38 @@ public final class KeptFiles implements AutoCloseable {
   }
 
   /** Nothing can be rewound that has been removed, so its time runs out. */
-  private Standing standingOf(int database) {
-    Standing shown = standings.of(database);
+  private Standing standingOf(int database, Map<Integer, Standing> all) {
+    Standing shown = all.getOrDefault(database, Standing.STANDING_UNSPECIFIED);
     boolean isRemoved =
         shown == Standing.STANDING_UNSPECIFIED
-            && listed.stream().anyMatch(ids -> !ids.contains(database));
+            && listed.isPresent()
+            && listed.get().stream().noneMatch(it -> it.getId() == database);
     return isRemoved || !keepsAny() ? Standing.STANDING_TAKES_WRITES : shown;
   }
 
+  private List<Integer> withoutFence() {
+    List<String> names = fenceAlarms.get();
+    return listed.orElse(List.of()).stream()
+        .filter(it -> names.contains(it.getName()))
+        .map(Database::getId)
+        .toList();
+  }
+
   private void askPeers() {
-    if (sources.isDone() && standings.needsPeers() && writer.bytes() > 0) {
+    if (sources.isDone() && writer.bytes() > 0) {
       KeptSources.Nodes nodes = sources.join().nodes();
       long askedMillis = now();
       for (String peer : Iterables.skip(nodes.names(), 1)) {
         var unused =
-            nodes.standings(peer).thenAccept(report -> run(() -> hear(report, askedMillis), 0));
+            nodes
+                .standings(peer)
+                .thenAccept(report -> run(() -> hear(peer, report, askedMillis), 0));
       }
     }
   }
 
-  private void hear(StandingsReport report, long askedMillis) {
-    report.getShardsList().forEach(shard -> standings.hear(shard, askedMillis));
+  private void hear(String peer, StandingsReport report, long askedMillis) {
+    standings.hear(peer, report.getShardsList(), askedMillis);
     writer.hearOfLastMinutes(report.getLastMinuteMsMap(), askedMillis - TOLD_MILLIS);
   }
 

@@ -1,9 +1,9 @@
 package io.fencepost.node.kept;
 
 import static io.fencepost.protocol.Standing.STANDING_TAKES_WRITES;
-import static io.fencepost.protocol.Standing.STANDING_UNSPECIFIED;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import io.fencepost.core.state.ReplicaView;
 import io.fencepost.protocol.ShardStandings;
 import io.fencepost.protocol.Standing;
@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * What the shards' logs show of each database. Only a replica that has just replayed a new entry
@@ -23,23 +24,25 @@ final class Standings {
   /** A replica that has said nothing for so long has left the node. */
   private static final long REMEMBERED_MILLIS = 60_000;
 
-  private record Word(ShardStandings said, long logMillis, long saidMillis, long freshUntilMillis) {
-    Standing of(int database) {
-      return said.getByDatabaseOrDefault(database, STANDING_UNSPECIFIED);
-    }
-  }
+  private record Word(
+      ShardStandings said, long logMillis, long saidMillis, long freshUntilMillis) {}
 
   private final LongSupplier clockMillis;
 
-  // Both by shard.
+  /** By shard. */
   private final Map<Integer, Word> own = new HashMap<>();
-  private final Map<Integer, Word> ofPeers = new HashMap<>();
+
+  private final Map<String, List<Word>> ofPeers = new HashMap<>();
 
   Standings(LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
   }
 
-  void note(int shard, ReplicaView view, boolean keepsUp) {
+  /**
+   * @param withoutFence the databases whose fence this node has found missing, or another's. Their
+   *     stamps may still take marks
+   */
+  void note(int shard, ReplicaView view, boolean keepsUp, List<Integer> withoutFence) {
     long nowMillis = clockMillis.getAsLong();
     Word last = own.get(shard);
     long freshUntilMillis =
@@ -48,24 +51,25 @@ final class Standings {
             : view.timeMillis() > last.logMillis()
                 ? nowMillis + FRESH_MILLIS
                 : last.freshUntilMillis();
+    Map<Integer, Standing> shown = new HashMap<>(view.standings());
+    withoutFence.forEach(id -> shown.merge(id, Standing.STANDING_WENT_BACK, Comparators::max));
     ShardStandings said =
-        ShardStandings.newBuilder().setShard(shard).putAllByDatabase(view.standings()).build();
+        ShardStandings.newBuilder().setShard(shard).putAllByDatabase(shown).build();
     own.put(shard, new Word(said, view.timeMillis(), nowMillis, freshUntilMillis));
   }
 
-  void hear(ShardStandings said, long askedMillis) {
-    ofPeers.put(said.getShard(), new Word(said, 0, askedMillis, askedMillis + FRESH_MILLIS));
+  void hear(String peer, List<ShardStandings> shards, long askedMillis) {
+    ofPeers.put(
+        peer,
+        shards.stream()
+            .map(it -> new Word(it, 0, askedMillis, askedMillis + FRESH_MILLIS))
+            .toList());
   }
 
   void forgetOld() {
     long nowMillis = clockMillis.getAsLong();
     own.values().removeIf(word -> nowMillis - word.saidMillis() > REMEMBERED_MILLIS);
-    ofPeers.values().removeIf(word -> !isFresh(word));
-  }
-
-  /** As when it is behind, or its shards have moved away. */
-  boolean needsPeers() {
-    return own.isEmpty() || !own.values().stream().allMatch(this::isFresh);
+    ofPeers.values().removeIf(words -> words.stream().noneMatch(this::isFresh));
   }
 
   /** For peers, who must hear of no word at second hand. */
@@ -73,21 +77,23 @@ final class Standings {
     return own.values().stream().filter(this::isFresh).map(Word::said).toList();
   }
 
-  Standing of(int database) {
-    Map<Integer, Word> words = new HashMap<>(own);
-    ofPeers.forEach(
-        (shard, word) -> {
-          if (isFresh(word)) {
-            words.merge(shard, word, (mine, theirs) -> isFresh(mine) ? mine : theirs);
-          }
-        });
-    Standing standing = STANDING_UNSPECIFIED;
-    for (Word word : words.values()) {
-      if (isFresh(word) || word.of(database) != STANDING_TAKES_WRITES) {
-        standing = Comparators.max(standing, word.of(database));
-      }
+  /** By database. An old objection stands until there is a fresh word of its shard. */
+  Map<Integer, Standing> all() {
+    List<Word> fresh =
+        Stream.concat(own.values().stream(), ofPeers.values().stream().flatMap(List::stream))
+            .filter(this::isFresh)
+            .toList();
+    Map<Integer, Word> old = new HashMap<>(own);
+    Map<Integer, Standing> standings = new HashMap<>();
+    for (Word word : fresh) {
+      old.remove(word.said().getShard());
+      word.said().getByDatabaseMap().forEach((id, it) -> standings.merge(id, it, Comparators::max));
     }
-    return standing;
+    for (Word word : old.values()) {
+      Maps.filterValues(word.said().getByDatabaseMap(), it -> it != STANDING_TAKES_WRITES)
+          .forEach((id, it) -> standings.merge(id, it, Comparators::max));
+    }
+    return standings;
   }
 
   private boolean isFresh(Word word) {

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,6 +88,11 @@ public final class FenceOwners {
 
   public List<String> foreignFences() {
     return recent(foreignNanos);
+  }
+
+  /** Those of both kinds. */
+  public List<String> alarmedFences() {
+    return Stream.concat(missingFences().stream(), foreignFences().stream()).toList();
   }
 
   private static List<String> recent(Map<String, Long> alarms) {

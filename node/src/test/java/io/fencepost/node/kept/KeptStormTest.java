@@ -142,10 +142,12 @@ class KeptStormTest {
       ReplicaView view =
           new ReplicaView(
               shard.range, logMillis, Map.of(DATABASE, standing), Map.of(DATABASE, shard.trimmed));
-      standings.note(id, view, /* keepsUp= */ true);
+      standings.note(id, view, /* keepsUp= */ true, List.of());
       writer.note(view);
     }
-    writer.review(standings::of, budget.review(room(), writer.bytesOnDisk()));
+    writer.review(
+        id -> standings.all().getOrDefault(id, Standing.STANDING_UNSPECIFIED),
+        budget.review(room(), writer.bytesOnDisk()));
   }
 
   private void confirm(Shard shard) {

@@ -10,6 +10,7 @@ import io.fencepost.core.state.ReplicaView;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.ShardStandings;
 import io.fencepost.protocol.Standing;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -17,47 +18,64 @@ class StandingsTest {
   private static final int LAB = 1;
 
   private long nowMillis;
+  private List<Integer> withoutFence = List.of();
   private final Standings standings = new Standings(() -> nowMillis);
 
   @Test
   void onlyAReplicaThatKeepsUpWithALogThatMovesVouches() {
     note(0, 1, STANDING_TAKES_WRITES, /* keepsUp= */ true);
-    assertThat(standings.of(LAB)).isEqualTo(STANDING_UNSPECIFIED);
+    assertThat(standing()).isEqualTo(STANDING_UNSPECIFIED);
     note(0, 2, STANDING_TAKES_WRITES, /* keepsUp= */ false);
-    assertThat(standings.of(LAB)).isEqualTo(STANDING_UNSPECIFIED);
+    assertThat(standing()).isEqualTo(STANDING_UNSPECIFIED);
     note(0, 3, STANDING_TAKES_WRITES, /* keepsUp= */ true);
-    assertThat(standings.of(LAB)).isEqualTo(STANDING_TAKES_WRITES);
-    assertThat(standings.needsPeers()).isFalse();
+    assertThat(standing()).isEqualTo(STANDING_TAKES_WRITES);
 
     nowMillis += 3_000;
     note(0, 3, STANDING_TAKES_WRITES, /* keepsUp= */ true);
-    assertThat(standings.of(LAB)).isEqualTo(STANDING_UNSPECIFIED);
-    assertThat(standings.needsPeers()).isTrue();
+    assertThat(standing()).isEqualTo(STANDING_UNSPECIFIED);
   }
 
   @Test
   void anOldObjectionStandsUntilAPeerThatKeepsUpWithThatShardKnowsBetter() {
     note(0, 1, STANDING_WENT_BACK, /* keepsUp= */ false);
     hear(1, STANDING_TAKES_WRITES);
-    assertThat(standings.of(LAB)).isEqualTo(STANDING_WENT_BACK);
+    assertThat(standing()).isEqualTo(STANDING_WENT_BACK);
 
     hear(0, STANDING_TAKES_WRITES);
-    assertThat(standings.of(LAB)).isEqualTo(STANDING_TAKES_WRITES);
+    assertThat(standing()).isEqualTo(STANDING_TAKES_WRITES);
     assertThat(standings.firstHand()).isEmpty();
 
     hear(1, STANDING_AWAY);
-    assertThat(standings.of(LAB)).isEqualTo(STANDING_AWAY);
+    assertThat(standing()).isEqualTo(STANDING_AWAY);
+  }
+
+  @Test
+  void aLeaderKnowsMoreThanItsFollowersAndANodeMoreThanItsLog() {
+    note(0, 1, STANDING_TAKES_WRITES, /* keepsUp= */ true);
+    note(0, 2, STANDING_TAKES_WRITES, /* keepsUp= */ true);
+    hear(0, STANDING_AWAY);
+    assertThat(standing()).isEqualTo(STANDING_AWAY);
+
+    withoutFence = List.of(LAB);
+    note(0, 3, STANDING_TAKES_WRITES, /* keepsUp= */ true);
+    assertThat(standing()).isEqualTo(STANDING_WENT_BACK);
+    assertThat(standings.firstHand().get(0).getByDatabaseMap())
+        .containsEntry(LAB, STANDING_WENT_BACK);
+  }
+
+  private Standing standing() {
+    return standings.all().getOrDefault(LAB, STANDING_UNSPECIFIED);
   }
 
   private void note(int shard, long logMillis, Standing standing, boolean keepsUp) {
     HashRange range = HashRange.getDefaultInstance();
-    standings.note(
-        shard, new ReplicaView(range, logMillis, Map.of(LAB, standing), Map.of()), keepsUp);
+    ReplicaView view = new ReplicaView(range, logMillis, Map.of(LAB, standing), Map.of());
+    standings.note(shard, view, keepsUp, withoutFence);
   }
 
   private void hear(int shard, Standing standing) {
-    standings.hear(
-        ShardStandings.newBuilder().setShard(shard).putByDatabase(LAB, standing).build(),
-        nowMillis);
+    ShardStandings said =
+        ShardStandings.newBuilder().setShard(shard).putByDatabase(LAB, standing).build();
+    standings.hear("holder of " + shard, List.of(said), nowMillis);
   }
 }

@@ -1,22 +1,32 @@
 package io.fencepost.harness.sim;
 
 import io.fencepost.core.port.KeptUpdates;
+import io.fencepost.core.state.ReplicaView;
 import io.fencepost.protocol.HashRange;
 import io.fencepost.protocol.KeptBlock;
 import io.fencepost.protocol.KeptEntries;
+import io.fencepost.protocol.Standing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
-/**
- * The confirmed updates that the replicas keep. They go with a replica's disk, and never expire.
- */
+/** The confirmed updates that the replicas keep. They go with a replica's disk, or expire. */
 final class KeptModel {
-  private record Copies(KeptEntries entries, List<Node> holders) {
+  private static final long REVIEW_MICROS = 1_000 * World.MILLISECOND;
+
+  /**
+   * @param ages by each holder, for how long it has since seen the database take writes
+   */
+  private record Copies(KeptEntries entries, Map<Node, Long> ages) {
+    Set<Node> holders() {
+      return ages.keySet();
+    }
+
     boolean canBeRead() {
-      return holders.stream().anyMatch(Node::isUp);
+      return holders().stream().anyMatch(Node::isUp);
     }
   }
 
@@ -28,9 +38,37 @@ final class KeptModel {
 
   private final World world;
   private final Map<KeptBlock, Copies> blocks = new LinkedHashMap<>();
+  private final Map<Node, Long> logMillis = new LinkedHashMap<>();
 
   KeptModel(World world) {
     this.world = world;
+  }
+
+  /** From now on. Each replica goes by its own log alone, and only while that moves. */
+  void expireAfter(long windowMicros) {
+    Map<Node, ReplicaView> views = new LinkedHashMap<>();
+    blocks.values().stream()
+        .flatMap(copies -> copies.holders().stream())
+        .filter(Node::isUp)
+        .forEach(node -> views.computeIfAbsent(node, it -> it.shard().view()));
+    views.forEach(
+        (node, view) -> {
+          Long before = logMillis.put(node, view.timeMillis());
+          if (before != null && before < view.timeMillis()) {
+            age(node, view, windowMicros);
+          }
+        });
+    world.after(REVIEW_MICROS, () -> expireAfter(windowMicros));
+  }
+
+  private void age(Node node, ReplicaView view, long windowMicros) {
+    blocks.forEach(
+        (block, copies) -> {
+          if (view.standings().get(block.getDatabase()) == Standing.STANDING_TAKES_WRITES) {
+            copies.ages().computeIfPresent(node, (holder, age) -> age + REVIEW_MICROS);
+            copies.ages().values().removeIf(age -> age > windowMicros);
+          }
+        });
   }
 
   void lostDisk(Node node) {
@@ -47,12 +85,13 @@ final class KeptModel {
       @Override
       public void keep(KeptBlock block, long bytes, Trimmed trimmed) {
         KeptEntries own = trimmed.entries();
-        Copies copies = blocks.computeIfAbsent(block, first -> new Copies(own, new ArrayList<>()));
+        Copies copies =
+            blocks.computeIfAbsent(block, first -> new Copies(own, new LinkedHashMap<>()));
         Rule.SAME_STATE.require(
             own.getEntriesCount() == block.getCount() && own.equals(copies.entries()),
             "%s keeps other updates than it has trimmed",
             node);
-        copies.holders().add(node);
+        copies.ages().put(node, 0L);
       }
 
       @Override
