@@ -1,5 +1,7 @@
 package io.fencepost.node.kept;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -19,7 +21,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,6 +38,7 @@ final class KeptReader {
   private static final int THREADS = 2;
   private static final int FILES_IN_PAGE = 8;
   private static final int BLOCKS_IN_PAGE = 2_000;
+  private static final long ANSWER_MILLIS = 5_000;
 
   /** Each takes about 256 bytes. */
   private static final long REMEMBERED_BLOCKS =
@@ -54,6 +59,14 @@ final class KeptReader {
           .weigher((Path file, List<BlockCopy> blocks) -> blocks.size())
           .build();
 
+  /** Each was read too late for its request. One that always takes so long would never be had. */
+  private final Cache<BlockCopy, ByteString> late =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .expireAfterWrite(Duration.ofMinutes(1))
+          .maximumSize(2 * THREADS)
+          .build();
+
   KeptReader(Path root) {
     this.root = root;
   }
@@ -62,13 +75,23 @@ final class KeptReader {
     return onThread(() -> page(request));
   }
 
+  /** However slow the disk is, it soon answers with those that it has come to. */
   CompletableFuture<BlockContents> read(ReadBlocksRequest request) {
-    return onThread(() -> contents(request));
+    Queue<ByteString> contents = new ConcurrentLinkedQueue<>();
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    CompletableFuture<Boolean> work = onThread(() -> readInto(contents, request, ended));
+    return CompletableFuture.anyOf(work, ended.completeOnTimeout(true, ANSWER_MILLIS, MILLISECONDS))
+        .thenApply(
+            either -> {
+              ended.complete(true);
+              return BlockContents.newBuilder().addAllContents(List.copyOf(contents)).build();
+            });
   }
 
   /** A cache frees its memory only when it is used. */
   void forgetOldListings() {
     blocksByFile.cleanUp();
+    late.cleanUp();
   }
 
   void close() {
@@ -122,15 +145,23 @@ final class KeptReader {
     return one.getFrom() < other.getUntil() && other.getFrom() < one.getUntil();
   }
 
-  private BlockContents contents(ReadBlocksRequest request) {
-    BlockContents.Builder contents = BlockContents.newBuilder();
+  private boolean readInto(
+      Queue<ByteString> contents, ReadBlocksRequest request, CompletableFuture<?> ended) {
     long room = Limits.MAX_MESSAGE_BYTES;
-    for (BlockCopy copy : request.getCopiesList()) {
-      ByteString content = room < 0 ? ByteString.EMPTY : contentOf(copy);
+    for (int i = 0; i < request.getCopiesCount() && !ended.isDone(); i++) {
+      BlockCopy copy = request.getCopies(i);
+      ByteString content = late.getIfPresent(copy);
+      content = content == null ? contentOf(copy) : content;
       room -= content.size();
-      contents.addContents(room < 0 ? ByteString.EMPTY : content);
+      if (ended.isDone()) {
+        late.put(copy, content);
+      } else if (room < 0 && i > 0) {
+        break;
+      } else {
+        contents.add(content);
+      }
     }
-    return contents.build();
+    return true;
   }
 
   private ByteString contentOf(BlockCopy copy) {

@@ -68,9 +68,7 @@ public record KeptSources(Nodes nodes) {
    * next.
    */
   public CompletableFuture<List<KeptEntries>> read(List<Listed> blocks) {
-    List<KeptEntries> found =
-        new ArrayList<>(Collections.nCopies(blocks.size(), KeptEntries.getDefaultInstance()));
-    return read(blocks, found, /* copy= */ 0).thenApply(done -> found);
+    return new Reading(nodes, blocks).run();
   }
 
   private CompletableFuture<List<BlockCopy>> listAll(
@@ -104,50 +102,5 @@ public record KeptSources(Nodes nodes) {
           }
         });
     return new Listing(List.copyOf(blocks.values()), silent);
-  }
-
-  private CompletableFuture<?> read(List<Listed> blocks, List<KeptEntries> found, int copy) {
-    Map<String, List<Integer>> lacking = new LinkedHashMap<>();
-    for (int i = 0; i < blocks.size(); i++) {
-      List<Place> places = blocks.get(i).places();
-      if (found.get(i).getEntriesCount() == 0 && copy < places.size()) {
-        lacking.computeIfAbsent(places.get(copy).node(), node -> new ArrayList<>()).add(i);
-      }
-    }
-    CompletableFuture<?> all = completedFuture(found);
-    for (Map.Entry<String, List<Integer>> of : lacking.entrySet()) {
-      all = all.thenCompose(before -> readFrom(of.getKey(), of.getValue(), blocks, found, copy));
-    }
-    return lacking.isEmpty() ? all : all.thenCompose(done -> read(blocks, found, copy + 1));
-  }
-
-  private CompletableFuture<Void> readFrom(
-      String node, List<Integer> wanted, List<Listed> blocks, List<KeptEntries> found, int copy) {
-    ReadBlocksRequest.Builder request = ReadBlocksRequest.newBuilder();
-    for (int i : wanted) {
-      Place place = blocks.get(i).places().get(copy);
-      request
-          .addCopiesBuilder()
-          .setBlock(blocks.get(i).block())
-          .setFile(place.file())
-          .setOffset(place.offset());
-    }
-    return nodes
-        .read(node, request.build())
-        .exceptionally(silent -> BlockContents.getDefaultInstance())
-        .thenAccept(
-            answer -> {
-              for (int i = 0; i < Math.min(wanted.size(), answer.getContentsCount()); i++) {
-                found.set(wanted.get(i), parsed(answer.getContents(i)));
-              }
-            });
-  }
-
-  private static KeptEntries parsed(ByteString content) {
-    try {
-      return KeptEntries.parseFrom(content);
-    } catch (InvalidProtocolBufferException damaged) {
-      return KeptEntries.getDefaultInstance();
-    }
   }
 }

@@ -2,6 +2,8 @@ package io.fencepost.node.kept;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Iterator;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.state.ReplicaView;
@@ -98,6 +100,42 @@ class KeptFilesTest {
     restored.carrier().takeFrom(snapshot);
 
     assertThat(tokensOf("restored")).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void aBlockThatHasNotBeenReadYetNeverPassesForOneThatIsNotKept() {
+    KeptFiles files = start("own");
+    keep(files, 0, 3);
+    Iterator<Integer> reached = List.of(-1, 0, 1, 0, 2).iterator();
+    KeptSources slow =
+        new KeptSources(
+            new KeptSources.Nodes() {
+              @Override
+              public List<String> names() {
+                return List.of("own");
+              }
+
+              @Override
+              public CompletableFuture<BlockPage> list(String node, ListBlocksRequest request) {
+                return files.list(request);
+              }
+
+              @Override
+              public CompletableFuture<BlockContents> read(String node, ReadBlocksRequest request) {
+                int count = reached.hasNext() ? reached.next() : 3;
+                return count < 0
+                    ? CompletableFuture.failedFuture(new IllegalStateException("No answer came"))
+                    : files.read(request).thenApply(whole -> firstOf(whole, count));
+              }
+            });
+
+    List<KeptEntries> read = slow.read(slow.list(LAB, KEYS, 0).join().blocks()).join();
+
+    assertThat(read).isEqualTo(LongStream.range(0, 3).mapToObj(it -> updateOf(it).entries()).toList());
+  }
+
+  private static BlockContents firstOf(BlockContents whole, int count) {
+    return BlockContents.newBuilder().addAllContents(Iterables.limit(whole.getContentsList(), count)).build();
   }
 
   private KeptFiles start(String node) {
