@@ -2,8 +2,6 @@ package io.fencepost.node.kept;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.fencepost.core.port.KeptUpdates.Listed;
 import io.fencepost.core.port.KeptUpdates.Listing;
 import io.fencepost.core.port.KeptUpdates.Place;
@@ -17,7 +15,6 @@ import io.fencepost.protocol.ListBlocksRequest;
 import io.fencepost.protocol.ReadBlocksRequest;
 import io.fencepost.protocol.StandingsReport;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

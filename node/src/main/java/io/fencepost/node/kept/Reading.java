@@ -67,7 +67,8 @@ final class Reading {
             : completedFuture(null);
     return rested
         .thenCompose(ready -> nodes.read(node, requestFor(asked)))
-        .handle((answer, failure) -> failure == null ? take(node, asked, answer) : fail(node, asked))
+        .handle(
+            (answer, failure) -> failure == null ? take(node, asked, answer) : fail(node, asked))
         .thenCompose(Reading::run);
   }
 
@@ -100,7 +101,11 @@ final class Reading {
     ReadBlocksRequest.Builder request = ReadBlocksRequest.newBuilder();
     for (Wanted each : asked) {
       Place place = each.places.getFirst();
-      request.addCopiesBuilder().setBlock(each.block).setFile(place.file()).setOffset(place.offset());
+      request
+          .addCopiesBuilder()
+          .setBlock(each.block)
+          .setFile(place.file())
+          .setOffset(place.offset());
     }
     return request.build();
   }

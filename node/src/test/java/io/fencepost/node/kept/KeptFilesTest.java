@@ -2,7 +2,6 @@ package io.fencepost.node.kept;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Iterator;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Settings;
@@ -24,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -131,11 +131,14 @@ class KeptFilesTest {
 
     List<KeptEntries> read = slow.read(slow.list(LAB, KEYS, 0).join().blocks()).join();
 
-    assertThat(read).isEqualTo(LongStream.range(0, 3).mapToObj(it -> updateOf(it).entries()).toList());
+    assertThat(read)
+        .isEqualTo(LongStream.range(0, 3).mapToObj(it -> updateOf(it).entries()).toList());
   }
 
   private static BlockContents firstOf(BlockContents whole, int count) {
-    return BlockContents.newBuilder().addAllContents(Iterables.limit(whole.getContentsList(), count)).build();
+    return BlockContents.newBuilder()
+        .addAllContents(Iterables.limit(whole.getContentsList(), count))
+        .build();
   }
 
   private KeptFiles start(String node) {
