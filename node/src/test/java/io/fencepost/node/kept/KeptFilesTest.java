@@ -1,5 +1,6 @@
 package io.fencepost.node.kept;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -184,12 +185,12 @@ class KeptFilesTest {
       implements KeptSources.Nodes {
     @Override
     public CompletableFuture<BlockPage> list(String node, ListBlocksRequest request) {
-      return nodes.get(node).list(request);
+      return requireNonNull(nodes.get(node)).list(request);
     }
 
     @Override
     public CompletableFuture<BlockContents> read(String node, ReadBlocksRequest request) {
-      return nodes.get(node).read(request);
+      return requireNonNull(nodes.get(node)).read(request);
     }
   }
 }
