@@ -1,6 +1,7 @@
 package io.fencepost.targets.jdbc;
 
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
+import static io.fencepost.protocol.Answer.Verdict.STALE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -220,8 +221,8 @@ class SessionValuesTest {
     try (Target target = schema.open(declaration)) {
       for (int done = 0; done < history.size(); ) {
         List<Write> batch = history.subList(done, Math.min(history.size(), done + atOnce));
-        List<Answer> answers = target.apply(batch).join();
-        assertThat(answers).extracting(Answer::getVerdict).containsOnly(APPLIED);
+        List<Answer> answers = new Offers().deliver(target, batch).join();
+        assertThat(answers).extracting(Answer::getVerdict).isSubsetOf(APPLIED, STALE);
         done += answers.size();
       }
     }

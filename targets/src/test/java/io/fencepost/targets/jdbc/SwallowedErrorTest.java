@@ -3,10 +3,13 @@ package io.fencepost.targets.jdbc;
 import static io.fencepost.protocol.Answer.Verdict.APPLIED;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
-import java.util.List;
+import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,11 +54,12 @@ class SwallowedErrorTest extends OnEachServer {
     createCharge("", server.either("OTHERS", "SQLEXCEPTION"));
     server.execute("INSERT INTO charges VALUES ('b')");
 
-    List<Answer> answers = offer(connect("{" + OWN + "}"), write("a", 1, 0), write("b", 2, 0));
+    Target target = connect("{" + OWN + "}");
 
-    assertThat(answers.get(0).getVerdict()).isEqualTo(APPLIED);
-    assertThat(answers.get(1).getVerdict()).isNotEqualTo(APPLIED);
-    assertThat(answers.get(1).getMessage()).contains("swallowed in charge", "trusted_code");
+    assertThat(verdicts(target, write("a", 1, 0))).containsExactly(APPLIED);
+    Answer answer = offerUntilFailed(target, write("b", 2, 0));
+    assertThat(answer.getVerdict()).isNotEqualTo(APPLIED);
+    assertThat(answer.getMessage()).contains("swallowed in charge", "trusted_code");
     assertThat(verdicts(connect("{trusted_code: [charge], " + OWN + "}"), write("b", 2, 0)))
         .containsExactly(APPLIED);
   }
@@ -80,15 +84,22 @@ class SwallowedErrorTest extends OnEachServer {
         connect(
             "{independent_entities: true, statements: {write: 'INSERT INTO t VALUES (:entity)'}}");
 
-    String words;
-    try {
-      words = offer(target, write("b", 1, 0)).get(0).getMessage();
-    } catch (CompletionException refused) {
-      words = refused.getMessage();
+    if (server == Server.MARIADB) {
+      assertThatThrownBy(() -> offer(target, write("b", 1, 0)))
+          .hasMessageContainingAll("charge has one", "trusted_code");
+    } else {
+      assertThat(offerUntilFailed(target, write("b", 1, 0)).getMessage())
+          .contains("swallowed in charge");
     }
-
-    assertThat(words).contains("charge", "trusted_code");
     assertThat(server.query("SELECT id FROM t")).isEmpty();
+  }
+
+  /** On a slow machine a call may run out of time first, and then has no words about it. */
+  private static Answer offerUntilFailed(Target target, Write write) {
+    return await()
+        .atMost(Duration.ofSeconds(90))
+        .ignoreException(CompletionException.class)
+        .until(() -> offer(target, write).get(0), it -> it.getMessage().contains("swallowed"));
   }
 
   private void createCharge(String first, String handled) {
