@@ -24,7 +24,8 @@ Child rows lose their shared statements too. A child's default may ask for the n
 
 ## The cost
 
-COST
+Each such update now sends statements of its own, in the same few round trips, as `RoundTripsTest` shows. The loss of speed has not been measured: the one try was on a machine too busy to give a figure. `lab/speed/ward-alone` times the ward that it hits hardest, and the figures for declared code in the manual are from before this change.
+Pipelining may win some of it back, but sharing must not.
 
 ## The test
 
