@@ -36,16 +36,16 @@ class SwallowedErrorTest extends OnEachServer {
   @Test
   void anErrorThatPassesIsOutlasted() {
     createCharge(
-        "IF nextval(%s) = 2 THEN %s; END IF;"
+        "IF who = 'b' THEN IF nextval(%s) = 1 THEN %s; END IF; END IF;"
             .formatted(
                 server.either("'runs'", "runs"),
                 server.either("RAISE deadlock_detected", "SIGNAL SQLSTATE '45000'")),
         server.either("OTHERS", "SQLEXCEPTION"));
 
-    assertThat(
-            verdicts(
-                connect("{" + OWN + "}"), write("a", 1, 0), write("b", 2, 0), write("c", 3, 0)))
-        .containsOnly(APPLIED);
+    Target target = connect("{" + OWN + "}");
+    offer(target, write("a", 1, 0)); // The first transaction may be run twice anyway.
+
+    assertThat(verdicts(target, write("b", 2, 0), write("c", 3, 0))).containsOnly(APPLIED);
     assertThat(server.query("SELECT id FROM charges ORDER BY id")).containsExactly("a", "b", "c");
   }
 
