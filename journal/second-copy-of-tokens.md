@@ -25,7 +25,7 @@ None of these was built, so there are no numbers.
 
 ## The cost
 
-Each transaction of such a database writes one more row for each of its entities, and takes at least one more round trip. Other databases pay nothing.
+Each transaction of such a database writes one more row for each of its entities, and takes at least one more round trip. Other databases pay nothing. The loss of throughput has not been timed.
 
 ## What it cannot see
 
