@@ -13,3 +13,5 @@
 **What remains.** If the other voters' disks hang and its own does not, a candidate still doubles. The first election after such a stall can then wait for a long time-out.
 
 **Test.** `PastStallTest`, and the case QA2.
+
+**The case still fails, at its last promise.** In one run each of the three later losses healed in 1 s, but the end of the stall itself left entities unserved for 78 s. Another cluster shared its cores then, and the cause has not been found.
