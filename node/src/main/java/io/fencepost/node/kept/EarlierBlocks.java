@@ -1,6 +1,5 @@
 package io.fencepost.node.kept;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
 import io.fencepost.protocol.KeptBlock;
@@ -47,7 +46,9 @@ final class EarlierBlocks {
           FRAME_BYTES + blockBytes,
           NO_SEGMENT,
           block.getBytes(),
-          Iterables.getLast(block.getUnknownFields().getField(CHECKSUM_FIELD).getFixed32List(), 0),
+          block.getUnknownFields().getField(CHECKSUM_FIELD).getFixed32List().stream()
+              .findAny()
+              .orElse(0),
           entries -> StoredBlock.newBuilder().setEntries(KeptEntries.parseFrom(entries)).build());
     } catch (InvalidProtocolBufferException damaged) {
       return null;
