@@ -6,6 +6,8 @@
 
 **Not chosen.** A rolling upgrade. An old replica drops every field that it does not know. So each new field would need a second behaviour until the charter has the format, and the barrier for tied updates and the rewind's new rules would need both ways too. That is a second copy of the riskiest logic, for use in one upgrade.
 
+**What failed.** On starved processors the test's rolling upgrade was not refused. The new node's first question to its peers took over its two seconds, and it took their silence for a stop. A start on an earlier version's folder now waits 30 s for a peer that takes the connection.
+
 **Cost.** One stop of all nodes, where the changelog of format 9 had said that later upgrades would roll.
 
 **Tests.** `StoredFormat9Test` opens a cluster and a backup that 78a614a5 wrote. `UpgradeFromFormat9Test` tries a rolling upgrade, a failed start, and a rewind from the old kept files.

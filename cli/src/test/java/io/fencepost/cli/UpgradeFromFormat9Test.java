@@ -79,7 +79,7 @@ class UpgradeFromFormat9Test extends FullStopUpgradeTest {
   private static long snapshotIndex(LocalCluster cluster) {
     Path replica = cluster.process("node-1").data().resolve("shards/shard-0/replica/snapshots");
     return Stream.of(requireNonNull(replica.toFile().list()))
-        .filter(name -> name.matches("snapshot_\\d+_\\d+"))
+        .filter(name -> name.matches("snapshot(_\\d+)+"))
         .mapToLong(name -> Long.parseLong(name.substring(name.lastIndexOf('_') + 1)))
         .reduce(0, Math::max);
   }

@@ -194,27 +194,36 @@ public final class Peers implements AutoCloseable {
 
   /** Waits briefly for all these nodes, and returns what those that answered said. */
   public List<Identity> identify(List<String> addresses) {
-    return List.copyOf(identifyEach(addresses).join().values());
+    return identify(addresses, IDENTIFY_TIMEOUT);
+  }
+
+  /** The same, with that patience for a node that takes the connection. */
+  public List<Identity> identify(List<String> addresses, Duration patience) {
+    return List.copyOf(identifyEach(addresses, patience).join().values());
   }
 
   /** Completes shortly, with what those that answered said, by address. */
   public CompletableFuture<Map<String, Identity>> identifyEach(List<String> addresses) {
+    return identifyEach(addresses, IDENTIFY_TIMEOUT);
+  }
+
+  private CompletableFuture<Map<String, Identity>> identifyEach(List<String> addresses, Duration patience) {
     Map<String, Identity> answers = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
             addresses.stream()
                 .map(
                     at ->
-                        identify(at).thenAccept(said -> said.ifPresent(it -> answers.put(at, it))))
+                        identify(at, patience).thenAccept(said -> said.ifPresent(it -> answers.put(at, it))))
                 .toArray(CompletableFuture[]::new))
         .thenApply(all -> answers);
   }
 
-  private CompletableFuture<Optional<Identity>> identify(String address) {
+  private CompletableFuture<Optional<Identity>> identify(String address, Duration patience) {
     return call(
             address,
             AdminGrpc.getIdentifyMethod(),
             IdentifyRequest.getDefaultInstance(),
-            IDENTIFY_TIMEOUT)
+            patience)
         .whenComplete((identity, failure) -> warnIfNameRefused(address, failure))
         .whenComplete((identity, failure) -> warnIfTlsFailed(address, failure))
         .handle((identity, failure) -> Optional.ofNullable(identity));
