@@ -207,23 +207,22 @@ public final class Peers implements AutoCloseable {
     return identifyEach(addresses, IDENTIFY_TIMEOUT);
   }
 
-  private CompletableFuture<Map<String, Identity>> identifyEach(List<String> addresses, Duration patience) {
+  private CompletableFuture<Map<String, Identity>> identifyEach(
+      List<String> addresses, Duration patience) {
     Map<String, Identity> answers = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
             addresses.stream()
                 .map(
                     at ->
-                        identify(at, patience).thenAccept(said -> said.ifPresent(it -> answers.put(at, it))))
+                        identify(at, patience)
+                            .thenAccept(said -> said.ifPresent(it -> answers.put(at, it))))
                 .toArray(CompletableFuture[]::new))
         .thenApply(all -> answers);
   }
 
   private CompletableFuture<Optional<Identity>> identify(String address, Duration patience) {
     return call(
-            address,
-            AdminGrpc.getIdentifyMethod(),
-            IdentifyRequest.getDefaultInstance(),
-            patience)
+            address, AdminGrpc.getIdentifyMethod(), IdentifyRequest.getDefaultInstance(), patience)
         .whenComplete((identity, failure) -> warnIfNameRefused(address, failure))
         .whenComplete((identity, failure) -> warnIfTlsFailed(address, failure))
         .handle((identity, failure) -> Optional.ofNullable(identity));
