@@ -116,7 +116,7 @@ final class Succession {
     }
     boolean shares = mayShare.get();
     Sql.Action all = shares ? () -> runSharing(stretches) : () -> runSingly(judged);
-    if (isLean && !(shares && judged.stream().allMatch(this::isSharable))) {
+    if (tokensMayGoAhead || (isLean && !(shares && judged.stream().allMatch(this::isSharable)))) {
       askAboutTriggers();
       runLean(all);
     } else {
