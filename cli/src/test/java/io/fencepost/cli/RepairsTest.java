@@ -71,7 +71,7 @@ class RepairsTest {
     for (String command : List.of("resync", "resync", "verify")) {
       CommandRun run =
           command.equals("resync")
-              ? run(command, "billing", "--without-rewind")
+              ? run(command, "billing", "--data-went-back", "--without-rewind")
               : run(command, "billing");
       assertThat(run.exitCode()).as("The exit code after a loss").isEqualTo(LOST);
       assertThat(run.out())
