@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * One node's real writer on a small disk, for an hour of a clock that the test moves. Its database
  * comes and goes, its replicas fall behind, copy snapshots and split, and copies fill the disk.
  */
+@SuppressWarnings("NullAway.Init") // Each seed begins its own node.
 class KeptStormTest {
   private static final int DATABASE = 1;
   private static final long RETAIN_MILLIS = 600_000;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MoreCollectors;
 import io.fencepost.core.base.Settings;
 import io.fencepost.core.compare.RepairAttempt;
 import io.fencepost.core.compare.Resync;
@@ -307,8 +307,9 @@ class BranchingHistoriesTest {
     }
 
     private Rewind latestRewind() {
-      return Iterables.getOnlyElement(
-          hospital.group.nodes.get(0).shard().rewinds(), Rewind.getDefaultInstance());
+      return hospital.group.nodes.get(0).shard().rewinds().stream()
+          .collect(MoreCollectors.toOptional())
+          .orElse(Rewind.getDefaultInstance());
     }
 
     private QueueReport queue() {
