@@ -177,6 +177,15 @@ that it is arithmetic or somebody else's.
 | [Tied updates beside the lanes](tied-beside-lanes.md) | The fence shows what is tied before any row is locked. On separate machines the ward still misses its lag |
 | [Import and verify](import-and-verify.md) | Their rates on narrow and wide tables |
 | [All cases on one commit](all-cases.md) | What they said, and which no longer reach their state |
+| [Format 10](format-10.md) | One stop of all nodes, since an old replica would drop what the new one logs |
+| [No interleaving](no-interleaving.md) | A declaration may reorder entities, but updates that run a department's code share no statement |
+| [Applied means run](applied-means-run.md) | An update counts only if this very transaction ran it to its end, on the row that was expected |
+| [One barrier](barrier.md) | A tied update commits only in a transaction that sees the confirmed updates before it |
+| [A second copy of each token](second-copy-of-tokens.md) | It shows a fence that went back without its data |
+| [Kept updates as a log](kept-as-a-log.md) | They age only while their database takes writes, and the last minute is pinned |
+| [A rewind before a repair](rewind-before-repair.md) | No repair makes a loss final that a rewind could heal |
+| [A rewind in slices](rewind-in-slices.md) | A large rewind holds a bounded part of its entities at a time |
+| [Slow or cut](slow-or-cut.md) | A leader moves only for a fault that most of its peers lack |
 | [The bugs, one by one](bugs/README.md) | A file for each bug that the reviews and the independent checks found |
 
 The experiments behind the first decisions are kept in the history, with their raw output:

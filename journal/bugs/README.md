@@ -716,3 +716,70 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [TA1. Old disks lost what no database had marked](TA1-old-disks-lose-what-no-database-has-marked.md)
 - [A department's statements took one commit for each update](notes-of-statements-miss-their-rows.md)
 - [A resync took a slow backlog for a refusal](resync-takes-a-backlog-for-a-refusal.md)
+- [N986. A tied update passed what MariaDB had lost](N986-tied-update-passes-what-mariadb-has-lost.md)
+- [ND1. A refused removal left a gap in the history](ND1-refused-removal-left-a-gap-in-the-history.md)
+- [ND2. A deletion cascaded to a child that had just been committed](ND2-deletion-cascaded-to-a-new-child.md)
+- [ND3. A repeated patch told that a hidden part had existed](ND3-repeat-told-of-a-hidden-part.md)
+- [ND4. A child row under another spelling of its parent's key was missed](ND4-child-under-another-spelling.md)
+- [ND5. Children that refer to a serial number went to another patient](ND5-children-of-a-serial-number.md)
+- [QA1. Idle weeks filled the heap with the log's index](QA1-index-of-the-log-fills-the-heap.md)
+- [QA2. A long stall slowed later elections](QA2-long-stall-slows-later-elections.md)
+- [QA3. A power cut under overload waits for an operator](QA3-overload-makes-a-power-cut-wait-for-an-operator.md)
+- [QB10. A shared statement mixed up the settings of triggers](QB10-shared-statement-mixes-triggers-settings.md)
+- [QB5. A trigger got another patient's number](QB5-after-trigger-gets-another-patients-number.md)
+- [QB6. A default got another patient's number](QB6-default-gets-another-patients-number.md)
+- [QB8. A deletion's event ran without its row](QB8-deletions-event-runs-without-its-row.md)
+- [QB9. The catch-up of ordered databases exhausted the heap](QB9-catch-up-of-ordered-databases-exhausts-the-heap.md)
+- [QC1. Kept updates expired while a replica awaited its promotion](QC1-kept-updates-expire-while-a-replica-awaits-its-promotion.md)
+- [QC2. Kept updates expired during a restore](QC2-kept-updates-expire-during-a-restore.md)
+- [QC3. A repeated rewind ended the alarm over lost updates](QC3-repeated-rewind-ends-the-alarm-over-lost-updates.md)
+- [QC4. A catch-up was not kept](QC4-catch-up-is-not-kept.md)
+- [QC6. A switch-over ran an undecided charge again](QC6-switch-over-runs-an-undecided-charge-again.md)
+- [QC7. Status showed a window that no node kept](QC7-status-shows-a-window-that-no-node-keeps.md)
+- [QC8. An unasked rewind went on after a pause](QC8-unasked-rewind-goes-on-after-a-pause.md)
+- [QD1. A restore from a survivor called an undelivered order applied](QD1-restore-trusts-a-void-tail.md)
+- [QF1. A rewind deleted the kept updates that it needed](QF1-rewind-deletes-the-kept-updates-that-it-needs.md)
+- [QF2. Kept updates left no room to copy a shard](QF2-kept-updates-leave-no-room-to-copy-a-shard.md)
+- [QF3. Small updates filled the heap with the log's index](QF3-small-updates-fill-the-heap.md)
+- [QF4. Idle connections made all nodes take their disks for failed](QF4-idle-connections-use-up-the-files.md)
+- [QF5. The buffers of kept updates exhausted the heap](QF5-buffers-of-kept-updates-exhaust-the-heap.md)
+- [QG1. A guard against wraparound parked valid updates](QG1-wraparound-guard-parks-valid-updates.md)
+- [QG3. A reworded deadlock parked a valid charge](QG3-reworded-deadlock-parks-a-valid-charge.md)
+- [QG4. A later part hid a swallowed deadlock](QG4-later-part-hides-a-swallowed-deadlock.md)
+- [QG5. A deadlock that took no time stayed hidden](QG5-immediate-deadlock-stays-hidden.md)
+- [QG6. A conflict of snapshots showed a sound database as down](QG6-snapshot-conflict-shows-a-sound-database-as-down.md)
+- [QK1. A resync lost charges that were still kept](QK1-resync-loses-charges-that-are-still-kept.md)
+- [QK10. A restored cluster could not heal a fail-over](QK10-restored-cluster-cannot-heal-a-fail-over.md)
+- [QK11. A queued deletion's event ran on a stale row](QK11-queued-deletions-event-runs-on-a-stale-row.md)
+- [QK12. A batch applied a value that a trigger had changed](QK12-batch-applies-a-value-that-a-trigger-changed.md)
+- [QK13. A statement that met no row counted as applied](QK13-statement-that-meets-no-row-counts-as-applied.md)
+- [QK14. A replaced cluster acknowledged what nobody got](QK14-replaced-cluster-acknowledges-what-nobody-gets.md)
+- [QK18. A new procedure got its updates out of order](QK18-new-procedure-gets-its-updates-out-of-order.md)
+- [QK2. A database that did not sync lost confirmed charges](QK2-database-that-does-not-sync-loses-charges.md)
+- [QK20. A resync listed charges that had arrived as lost](QK20-resync-lists-charges-that-arrived-as-lost.md)
+- [QK21. A wait said applied over a restored table](QK21-wait-says-applied-over-a-restored-table.md)
+- [QK29. With `rewind_only_on_command`, tied updates passed the lost ones](QK29-rewind-only-on-command-lets-tied-updates-pass.md)
+- [QK3. An own statement overwrote a change from outside](QK3-own-statement-overwrites-an-outside-change.md)
+- [QK30. The reader of an update committed ahead of it](QK30-reader-of-an-update-commits-ahead-of-it.md)
+- [QK5. A fail-over of MariaDB left an older value in a shared row](QK5-mariadb-fail-over-leaves-an-older-value.md)
+- [QK6. After a pause, a tied update passed the rewind](QK6-resume-lets-a-tied-update-pass-the-rewind.md)
+- [QK7. A fence that was put back booked a charge twice](QK7-fence-that-is-put-back-books-a-charge-twice.md)
+- [QK8. An old copy of a database vouched for old disks](QK8-old-copy-of-a-database-vouches-for-old-disks.md)
+- [QK9. A fail-over beside a tight disk lost charges](QK9-fail-over-beside-a-tight-disk-loses-charges.md)
+- [QL1. A slow database moved the leaders](QL1-slow-database-moves-the-leaders.md)
+- [QU1. Correcting a typing mistake raised a false alarm](QU1-corrected-typing-mistake-raises-a-false-alarm.md)
+- [SA1. The repeat of an HTTP DELETE ran again, or was settled as refused](SA1-repeated-delete-runs-again.md)
+- [SA2. Slow reads made kept updates pass for gone](SA2-slow-reads-make-kept-updates-pass-for-gone.md)
+- [SB1. A patch's result showed an unknown part as absent](SB1-patch-shows-an-unknown-part-as-absent.md)
+- [SB2. The repeat of a saved patch was called refused after a change of rights](SB2-saved-patch-is-refused-after-a-change-of-rights.md)
+- [SB3. Adopting a column skips children whose key is spelled otherwise](SB3-adoption-skips-children-whose-key-is-a-time.md)
+- [SB4. A restore drops fields of children whose key is spelled otherwise](SB4-restore-drops-fields-of-children-whose-key-is-a-time.md)
+- [SB5. An import misses children if one table pads the patient's number](SB5-import-misses-children-under-a-padded-number.md)
+- [SB6. A rule missed a certificate whose name is not ASCII](SB6-rule-misses-a-name-that-is-not-ascii.md)
+- [SB7. A history database that is down stops a restored cluster](SB7-down-history-stops-a-restored-cluster.md)
+- [SB8. A history database in LATIN1 parks a patient's trail for good](SB8-history-in-latin1-loses-a-patients-trail.md)
+- [SB9. A test of over 1 KiB counts as a write](SB9-long-test-counts-as-a-write.md)
+- [SC1. After a restore, a history database that is down refuses every update](SC1-down-history-refuses-all-after-a-restore.md)
+- [SC2. The upgrade from format 9 dropped all kept updates](SC2-upgrade-drops-the-kept-updates.md)
+- [Status overstated a backlog](overstated-backlog.md)
+- [Five tests failed now and then, and nothing was broken](unsteady-tests.md)
