@@ -260,8 +260,9 @@ class ResyncTest {
 
   private void assertThatTheRowIsKept(String entity, String description) throws Exception {
     String version = "--if-version=" + client.get(entity).version();
-    assertThat(run("reconcile", "wards", entity, version, "--keep=row").exitCode())
-        .as(description)
+    CommandRun decision = run("reconcile", "wards", entity, version, "--keep=row", "--without-rewind");
+    assertThat(decision.exitCode())
+        .as("%s: %s", description, decision.err())
         .isZero();
     assertThat(query("SELECT token FROM beds_fence WHERE entity = '%s'".formatted(entity)))
         .containsExactly(Long.toString(client.get(entity).version()));
@@ -303,8 +304,8 @@ class ResyncTest {
     postgres.restoreFrom(folder.resolve("repaired"));
     postgres.execute("INSERT INTO cots VALUES ('late', 7)");
 
-    CommandRun visits = run("resync", "visits");
-    CommandRun nursery = run("resync", "nursery");
+    CommandRun visits = run("resync", "visits", "--without-rewind");
+    CommandRun nursery = run("resync", "nursery", "--without-rewind");
 
     assertThat(query("SELECT entity FROM cancelled")).as("Deletions run unasked").isEmpty();
     assertThat(visits.out()).containsPattern("late +undecided");
