@@ -42,7 +42,7 @@ final class Merger {
   private static final String HELD_UP = "All that may be tied to it waits for the update of ";
 
   private static final String AWAITS_REPAIR =
-      "It has lost updates. All that may be tied to them waits for `database rewind` or `database resync`.";
+      "It has lost updates. All that may be tied to them waits for `database rewind` or `database resync`. If you have repaired it already, run `database verify`.";
 
   /** It takes the way of any write, but none that follows its own token can be applied. */
   private static final Write PROBE =
