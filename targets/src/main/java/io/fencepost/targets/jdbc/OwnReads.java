@@ -58,6 +58,9 @@ public final class OwnReads {
   /** What a warning quotes, as far as the server has neither shortened nor escaped it. */
   private static final Pattern QUOTED = Pattern.compile("'((?:(?!\\.{3})[ -~&&[^'?\\\\]])*+)");
 
+  private static final Pattern LISTS_FIELDS =
+      Pattern.compile("(?i)\\s*+SELECT\\s++(?:jsonb?_build_object|JSON_OBJECT)\\s*+\\(\\s*+'");
+
   private static final ByteString NOT_JSON = ByteString.copyFromUtf8("-");
 
   private static final String SAVEPOINT = "fencepost_read";
@@ -111,6 +114,11 @@ public final class OwnReads {
   /** False for a statement such as {@code SELECT NULL}, which says that parts do not matter. */
   public boolean seeksEntity() {
     return !read.parameters().isEmpty();
+  }
+
+  /** Whether {@code read} builds its object from fields that it {@link #names}. */
+  public boolean listsItsFields() {
+    return LISTS_FIELDS.matcher(own.getRead()).lookingAt();
   }
 
   public boolean names(String field) {

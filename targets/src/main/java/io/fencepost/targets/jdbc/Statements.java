@@ -24,6 +24,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -152,6 +153,9 @@ final class Statements implements WriteStrategy {
         reads == null || firsts.isEmpty() ? Set.of() : reads.present(connection, firsts);
     Set<String> baseless = withoutImportedRow(connection, tokens, writes);
     return new RowChanges() {
+      /** Each entity's last write, where no guard keeps it. */
+      private final Map<String, Write> lastUnguarded = new LinkedHashMap<>();
+
       @Override
       public Set<String> doubted() {
         return Sets.union(
@@ -231,11 +235,8 @@ final class Statements implements WriteStrategy {
         runner.run(connection, runs);
         if (guard != null) {
           guard.readBack(withData);
-        } else if (reads != null) {
-          for (Write each : withData) {
-            reads.queue(
-                connection, List.of(each.getEntity()), (any, row) -> arrivals.judge(each, row));
-          }
+        } else {
+          judgeUnguarded(withData);
         }
       }
 
@@ -243,6 +244,18 @@ final class Statements implements WriteStrategy {
       public void readBackAgain() throws SQLException {
         if (guard != null) {
           guard.readBackAgain();
+        } else {
+          judgeUnguarded(List.copyOf(lastUnguarded.values()));
+        }
+      }
+
+      private void judgeUnguarded(List<Write> some) throws SQLException {
+        if (reads != null) {
+          for (Write each : some) {
+            lastUnguarded.put(each.getEntity(), each);
+            reads.queue(
+                connection, List.of(each.getEntity()), (any, row) -> arrivals.judge(each, row));
+          }
         }
       }
 

@@ -7,6 +7,7 @@ import static io.fencepost.targets.jdbc.EventStatementsTest.charge;
 import static io.fencepost.targets.jdbc.EventStatementsTest.withPart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.Write;
@@ -116,6 +117,28 @@ class ArrivalsTest extends OnEachServer {
 
     assertThat(verdicts(target, withPart("a", 1, 0, json("{'v':null,'note':'x'}"))))
         .containsExactly(APPLIED);
+    assertThat(verdicts(target, withPart("b", 2, 0, json("{'note':'x'}"))))
+        .containsExactly(APPLIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartIsJudgedAfterItsDeferredTriggers(boolean isUnguarded) {
+    assumeTrue(server != Server.MARIADB);
+    server.execute(
+        "CREATE TABLE inbox (id varchar(9), v int)",
+        "CREATE FUNCTION file() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN CALL put(NEW.id, NEW.v); RETURN NULL; END $$",
+        "CREATE CONSTRAINT TRIGGER file AFTER INSERT ON inbox INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION file()");
+    String options =
+        reading(isUnguarded).replace(CALL, "write: 'INSERT INTO inbox VALUES (:entity, :value.v)'");
+    Target target = connect("{%s}".formatted(options));
+
+    assertThat(verdicts(target, part("a", 1, 0, 1), part("a", 2, 1, 2), part("b", 3, 0, -1)))
+        .containsExactly(APPLIED, APPLIED, REJECTED);
+    assertThat(server.query("SELECT v FROM t")).containsExactly("2");
+    if (!isUnguarded) {
+      assertThat(verdicts(target, part("a", 4, 2, -1))).containsExactly(REJECTED);
+    }
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Write;
@@ -14,7 +15,9 @@ import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A handler that takes any error may hide one that takes no time, and leaves no other trace. */
 @ParameterizedClass
@@ -92,6 +95,56 @@ class SwallowedErrorTest extends OnEachServer {
           .contains("swallowed in charge");
     }
     assertThat(server.query("SELECT id FROM t")).isEmpty();
+  }
+
+  @Test
+  void aHandlerThatTheTransactionDoesNotReachIsNotBlamed() {
+    createCharge("", server.either("unique_violation", "1062"));
+    server.execute(
+        "INSERT INTO charges VALUES ('b')",
+        procedure("unused", "", server.either("OTHERS", "SQLEXCEPTION")));
+    Target target = connect("{events: {other: 'CALL unused(:entity)'}, " + OWN + "}");
+
+    assertThat(verdicts(target, write("b", 1, 0))).containsExactly(APPLIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ", SQLWARNING BEGIN RESIGNAL; END",
+        ", NOT FOUND, SQLSTATE '01000', 1265 RESIGNAL",
+        "BEGIN SET who = IF(who = 'end', 'a', 'b'); RESIGNAL; END",
+        "SIGNAL SQLSTATE '45000'"
+      })
+  void aHandlerThatRaisesAgainMayStandBehindATrigger(String handler) {
+    assertThat(verdicts(behindTrigger(handler), write("a", 1, 0))).containsExactly(APPLIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SIGNAL SQLSTATE '01000'",
+        "BEGIN RESIGNAL SQLSTATE VALUE '01234'; END",
+        "BEGIN DECLARE mild CONDITION FOR SQLSTATE '01000'; SIGNAL mild; END",
+        "BEGIN /* ; RESIGNAL; */ END",
+        "BEGIN SET who = '; RESIGNAL'; END",
+        "BEGIN IF (who = 'b') THEN SET who = ''; RESIGNAL; END IF; END"
+      })
+  void oneThatOnlySeemsToMayNot(String handler) {
+    Target target = behindTrigger(handler);
+
+    assertThatThrownBy(() -> offer(target, write("a", 1, 0)))
+        .hasMessageContaining("charge has one");
+  }
+
+  private Target behindTrigger(String handler) {
+    assumeTrue(server == Server.MARIADB);
+    server.execute(
+        procedure("charge", "", "SQLEXCEPTION").replace("BEGIN END", handler),
+        "CREATE TABLE t (id varchar(9))");
+    addTrigger("t", "CALL charge(NEW.id)");
+    return connect(
+        "{independent_entities: true, statements: {write: 'INSERT INTO t VALUES (:entity)'}}");
   }
 
   /** On a slow machine a call may run out of time first, and then has no words about it. */

@@ -12,6 +12,7 @@ import io.fencepost.targets.jdbc.values.RejectedValue;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Arrivals {
   private static final String MET_NO_ROW =
-      "The UPDATE met no row, so the part was not written. Add the row and retry, or let the statement insert it.";
+      "The UPDATE met no row, so the part was not written. Add the row and retry, or let the statement insert it. A row that a trigger skips does not count as met.";
   private static final String NO_ROW =
       "After the write, the read statement gave no row, so the part was not written.";
   private static final String EARLIER_PART =
@@ -32,9 +33,12 @@ public final class Arrivals {
   /** The hashes of the rows that are known to show their entities' last parts. */
   private final Map<String, String> faithful = new HashMap<>();
 
+  /** What the reads have found wrong with each entity. */
+  private final Map<String, String> faults = new LinkedHashMap<>();
+
   private final Map<String, Write> lastJudged = new HashMap<>();
   private final @Nullable OwnReads reads;
-  private @Nullable String fault;
+  private boolean hasMetNoRow;
 
   public Arrivals(@Nullable OwnReads reads) {
     this.reads = reads;
@@ -42,9 +46,7 @@ public final class Arrivals {
 
   /** Takes the count of an UPDATE that was to write a part. */
   public void noteRowsMet(long rows) {
-    if (rows == 0) {
-      fault = MET_NO_ROW;
-    }
+    hasMetNoRow |= rows == 0;
   }
 
   /** Takes the digests of the parts that the row may hold. */
@@ -54,22 +56,26 @@ public final class Arrivals {
     }
   }
 
-  /** Takes what {@code read} gives after the write. */
+  /** Takes what {@code read} gives after the write. A second reading replaces the first. */
   public void judge(Write write, ByteString row) throws RejectedValue {
     String entity = write.getEntity();
     boolean isReadAgain = write.equals(lastJudged.put(entity, write));
+    boolean wasInOrder = isReadAgain && faults.remove(entity) == null;
     String before = faithful.remove(entity);
     if (write.getValue().isEmpty() || reads == null || !reads.seeksEntity()) {
       return;
     }
     if (row.isEmpty()) {
-      fault = needsRow(write.getValue()) ? NO_ROW : fault;
+      if (needsRow(write.getValue())) {
+        faults.put(entity, NO_ROW);
+      }
     } else if (shows(row, PartDigest.of(write.getValue()))) {
       faithful.put(entity, ReadBack.hashOf(row));
-    } else if (!isReadAgain
+    } else if (!wasInOrder
         && ReadBack.hashOf(row).equals(before)
         && differ(treeOf(write.getValue()), treeOf(row))) {
-      fault = EARLIER_PART;
+      faults.put(entity, EARLIER_PART);
+      faithful.put(entity, ReadBack.hashOf(row)); // A second reading is compared with it too.
     }
   }
 
@@ -78,8 +84,11 @@ public final class Arrivals {
     Sql.afterQueued(
         connection,
         () -> {
-          if (fault != null) {
-            throw new RejectedValue(fault);
+          if (hasMetNoRow) {
+            throw new RejectedValue(MET_NO_ROW);
+          }
+          if (!faults.isEmpty()) {
+            throw new RejectedValue(faults.values().iterator().next());
           }
         });
   }
@@ -115,7 +124,8 @@ public final class Arrivals {
             .filter(field -> reads != null && reads.names(field.getKey()))
             .map(Map.Entry::getValue)
             .toList();
-    return named.isEmpty() ? hasContent(whole) : named.stream().anyMatch(Arrivals::hasContent);
+    boolean mayGiveAny = named.isEmpty() && (reads == null || !reads.listsItsFields());
+    return mayGiveAny ? hasContent(whole) : named.stream().anyMatch(Arrivals::hasContent);
   }
 
   private static boolean hasContent(JsonNode value) {

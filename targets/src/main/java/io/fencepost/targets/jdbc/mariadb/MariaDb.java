@@ -216,7 +216,7 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
 
   @Override
   public Atomicity atomicity(List<String> statements, List<String> trusted) {
-    return new MariaDbAtomicity(statements, trusted);
+    return new MariaDbAtomicity(this, statements, trusted);
   }
 
   @Override
@@ -263,6 +263,7 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
       boolean asNumber = isBeyondLong(value) && !keepsSpelling;
       arguments.add(asNumber ? numberOf(value) : bound(value));
     }
+    MariaDbHandlers.statementsRun(connection).add(sql);
     String sent = forms.sqlFor(run);
     Step step =
         Step.of(sent, arguments)

@@ -74,11 +74,11 @@ final class MariaDbAtomicity implements Atomicity {
   private final MariaDbHandlers handlers;
   private final CachedCheck bill = new CachedCheck();
 
-  MariaDbAtomicity(List<String> statements, List<String> trusted) {
+  MariaDbAtomicity(MariaDb dialect, List<String> statements, List<String> trusted) {
     this.trusted = trusted;
     this.statements = statements;
     isolation = new MariaDbIsolation(statements);
-    handlers = new MariaDbHandlers(trusted);
+    handlers = new MariaDbHandlers(dialect, trusted);
   }
 
   @Override
@@ -213,7 +213,7 @@ final class MariaDbAtomicity implements Atomicity {
     boolean mayNameAny = own.stream().anyMatch(MariaDbAtomicity::isOpaque);
     MariaDbCuts.requireNoneUnseen(
         connection, mayNameAny ? programs : writers.subList(own.size(), writers.size()), trusted);
-    handlers.learn(writers);
+    handlers.learn(own, writers);
     return Optional.empty();
   }
 
