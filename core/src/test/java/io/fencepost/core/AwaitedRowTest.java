@@ -67,6 +67,13 @@ class AwaitedRowTest {
     write("2");
     shard.showValue("1");
     shard.showSince(Since.CHANGED);
+    if (!options.equals(MAPPED)) {
+      assertThat(isGranted()).as("Over what the statements have made of the part").isTrue();
+      shard.showValue("");
+      assertThat(isGranted()).as("Over a part that has left no row").isTrue();
+      shard.showValue("1");
+      shard.showUnlikeReadBack();
+    }
     assertThat(isGranted()).as("Over an older row").isFalse();
 
     shard.showSince(Since.UNCHANGED);

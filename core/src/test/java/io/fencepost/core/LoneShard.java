@@ -108,6 +108,7 @@ final class LoneShard implements Log, Databases, Workers, Caller {
   private Shard shard;
   private @Nullable ByteString readValue;
   private HeldRow.Since readSince = HeldRow.Since.SINCE_UNSPECIFIED;
+  private boolean isUnlikeReadBack;
   private String troublesome = "";
   private Answer usualAnswer = Answer.newBuilder().setVerdict(Answer.Verdict.APPLIED).build();
   private long nowNanos;
@@ -508,6 +509,10 @@ final class LoneShard implements Log, Databases, Workers, Caller {
     readSince = since;
   }
 
+  void showUnlikeReadBack() {
+    isUnlikeReadBack = true;
+  }
+
   void refuseReadsOfMoreThan(int values) {
     valuesThatFit = values;
   }
@@ -600,7 +605,9 @@ final class LoneShard implements Log, Databases, Workers, Caller {
       long token = readToken < 0 ? applied : readToken;
       HeldRow.Builder row = HeldRow.newBuilder().setEntity(entity).setToken(token);
       rows.add(
-          (withValues && readValue != null ? row.setValue(readValue).setSince(readSince) : row)
+          (withValues && readValue != null
+                  ? row.setValue(readValue).setSince(readSince).setUnlikeReadBack(isUnlikeReadBack)
+                  : row)
               .build());
     }
     if (withValues && entities.size() > valuesThatFit) {

@@ -48,13 +48,19 @@ record AwaitedRow(Database database, @Nullable ByteString part, boolean wasWritt
     if (!row.hasValue()) {
       return true;
     } else if (wasWritten) {
-      return row.getSince() != HeldRow.Since.CHANGED
+      return !hasChangedSinceWrite(row)
           || (part != null && databases.matches(database, part, row.getValue()));
     }
     boolean isAsWritten =
         row.getSince() == HeldRow.Since.UNCHANGED && row.getUnwrittenColumnsCount() == 0;
     return !row.getValue().isEmpty()
         && (part == null || isAsWritten || databases.matches(database, part, row.getValue()));
+  }
+
+  /** Own statements may round, sort and leave out, so only their read-back shows a change. */
+  private boolean hasChangedSinceWrite(HeldRow row) {
+    return row.getSince() == HeldRow.Since.CHANGED
+        && (!database.getJdbc().hasStatements() || row.getUnlikeReadBack());
   }
 
   private static boolean hasRowsApartFromTokens(Database database) {

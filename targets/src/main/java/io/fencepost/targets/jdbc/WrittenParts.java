@@ -195,8 +195,11 @@ public final class WrittenParts {
       dataTokenIn(entries, entity).ifPresent(judged::setDataToken);
       readBackIn(entries, entity)
           .filter(it -> it.statement().equals(statement))
-          .flatMap(ReadBack::withheld)
-          .ifPresent(judged::setWithheld);
+          .ifPresent(
+              readBack -> {
+                readBack.withheld().ifPresent(judged::setWithheld);
+                judged.setUnlikeReadBack(row.hasValue() && readBack.isUnlike(row.getValue()));
+              });
     }
     return judged.build();
   }

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Withheld;
 import io.fencepost.protocol.WithheldFields;
 import io.fencepost.protocol.Write;
@@ -73,6 +74,11 @@ public record ReadBack(
 
   public static String hashOf(ByteString text) {
     return Hashing.farmHashFingerprint64().hashBytes(text.asReadOnlyByteBuffer()).toString();
+  }
+
+  /** Whether the row has lost something that was read back, or has come or gone. */
+  public boolean isUnlike(ByteString row) {
+    return !exact.equals(hashOf(row)) && PartDigest.since(digest, row) == HeldRow.Since.CHANGED;
   }
 
   boolean isPresumed() {

@@ -71,6 +71,18 @@ class ReadGuardTest extends OnEachServer {
         .isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {CHANGE, "DELETE FROM patients WHERE id = 'a'"})
+  void aRowTellsAChangeFromWhatTheSameReadHasSpelledAnew(String change) {
+    Target target = giving("'phone', phone, 'allergy', upper(allergy)", "");
+    offer(target, put("a", 1, 0, "'phone':1,'allergy':'latex'"), onlyEvents("a", 2, 1, charge(1)));
+    assertThat(isUnlikeReadBack(target)).isFalse();
+
+    server.execute(change);
+    assertThat(isUnlikeReadBack(target)).isTrue();
+    assertThat(isUnlikeReadBack(giving(FIELDS, ""))).as("By another read").isFalse();
+  }
+
   @Test
   void theCheckWarnsOfFieldsThatAreWithheldWithinAnArray() {
     Target target =
@@ -275,6 +287,10 @@ class ReadGuardTest extends OnEachServer {
     server.execute(CHANGE);
 
     assertThat(verdicts(target, put("a", 2, 1, "'phone':2"))).containsExactly(APPLIED);
+  }
+
+  private static boolean isUnlikeReadBack(Target target) {
+    return target.read(List.of("a"), true).join().get(0).getUnlikeReadBack();
   }
 
   private Target giving(String fields, String more) {
