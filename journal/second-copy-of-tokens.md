@@ -11,6 +11,7 @@ A database that has events, or own statements that do more than set a state, kee
 It is read only for an update that may be a repeat. If it is there and is not that of the fence's token, the update is parked as undecided. A repeat that only sets a state passes, and leaves such a digit as it is, since an event may follow it.
 
 The digits share the slots of the idempotency keys. So there is no new table, column or right, and nothing to migrate. An entity has no digit until its next update, and is judged as before until then.
+A change of options that begins the digits also begins a new generation of them, since any older ones have missed updates.
 
 ## The other options
 

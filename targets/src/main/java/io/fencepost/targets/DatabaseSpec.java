@@ -15,6 +15,7 @@ import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.Limits;
 import io.fencepost.protocol.MappedColumns;
 import io.fencepost.protocol.MappedList;
+import io.fencepost.protocol.OwnStatements;
 import io.fencepost.protocol.TypedJson;
 import io.fencepost.targets.jdbc.children.ChildOptions;
 import io.fencepost.targets.store.DividedStore;
@@ -52,6 +53,14 @@ public final class DatabaseSpec {
         pair.length == 2 && !isJdbc(spec),
         "Write each database as NAME=HOST:PORT or NAME=jdbc:postgresql://HOST:PORT/DATABASE.");
     return Database.newBuilder().setName(checkName(pair[0])).setAddress(pair[1]).build();
+  }
+
+  /** Whether the database may get any write that does more than set a state. */
+  public static boolean keepsTokenCopies(JdbcOptions options) {
+    OwnStatements own = options.getStatements();
+    return options.getEventsCount() > 0
+        || !own.getDelete().isBlank()
+        || !own.getWrite().equals(own.getRestore());
   }
 
   public static boolean isJdbc(String address) {

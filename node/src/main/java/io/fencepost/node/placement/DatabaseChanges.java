@@ -95,8 +95,15 @@ public final class DatabaseChanges {
     }
     checkUnchanged(listed, wish);
     Charter.Builder next = nextList(charter);
-    return next.setDatabases(index, wish.toBuilder().setChangedIn(next.getDatabasesVersion()))
-        .build();
+    Database.Builder changed = wish.toBuilder().setCopiesGeneration(copiesGeneration(listed, wish));
+    return next.setDatabases(index, changed.setChangedIn(next.getDatabasesVersion())).build();
+  }
+
+  private static int copiesGeneration(Database listed, Database wish) {
+    boolean begins =
+        DatabaseSpec.keepsTokenCopies(wish.getJdbc())
+            && !DatabaseSpec.keepsTokenCopies(listed.getJdbc());
+    return listed.getCopiesGeneration() + (begins ? 1 : 0);
   }
 
   private static Charter remove(Charter charter, Database wish) {
@@ -131,6 +138,7 @@ public final class DatabaseChanges {
             .setChangedIn(listed.getChangedIn())
             .setTokensAbove(listed.getTokensAbove())
             .setTakenBack(listed.getTakenBack())
+            .setCopiesGeneration(listed.getCopiesGeneration())
             .build());
   }
 

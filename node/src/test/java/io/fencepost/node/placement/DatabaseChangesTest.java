@@ -39,6 +39,20 @@ class DatabaseChangesTest {
   }
 
   @Test
+  void onlyAChangeThatBeginsTheCopiesOfTokensBeginsAGeneration() {
+    Database.Builder plain = mapped("lab", "patients");
+    Database.Builder charging = plain.clone();
+    charging.getJdbcBuilder().putEvents("charge", "SELECT 1");
+    grantTwice(wish().setAddDatabase(charging));
+    grantTwice(wish().setReplaceDatabase(lab().setJdbc(plain.getJdbc())));
+    assertThat(lab().getCopiesGeneration()).isZero();
+
+    grantTwice(wish().setReplaceDatabase(lab().setJdbc(charging.getJdbc())));
+    grantTwice(wish().setReplaceDatabase(lab().setClosed(true).clearCopiesGeneration()));
+    assertThat(lab().getCopiesGeneration()).isOne();
+  }
+
+  @Test
   void aHistoryDatabaseThatWasClosedCanOnlyGo() {
     grantTwice(
         wish()

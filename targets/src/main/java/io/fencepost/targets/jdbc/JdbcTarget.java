@@ -151,6 +151,7 @@ public final class JdbcTarget implements StampedTarget {
     }
   }
 
+  private final Database database;
   private final JdbcOptions options;
   private final Dialect dialect;
   private final WriteStrategy strategy;
@@ -180,6 +181,7 @@ public final class JdbcTarget implements StampedTarget {
 
   /** For tests, which put faults into the way of writing. */
   JdbcTarget(Database database, FenceOwner owner, UnaryOperator<WriteStrategy> altered) {
+    this.database = database;
     options = database.getJdbc();
     dialect = dialectOf(database);
     strategy = altered.apply(wayOf(dialect, database));
@@ -270,7 +272,7 @@ public final class JdbcTarget implements StampedTarget {
 
   private CompletableFuture<List<Answer>> deliver(
       List<Write> writes, BooleanSupplier mayLead, Lanes.Role role) {
-    RepeatGuard repeatGuard = new RepeatGuard(strategy, options, deliveries.unanswered());
+    RepeatGuard repeatGuard = new RepeatGuard(strategy, database, deliveries.unanswered());
     Delivery delivery = new Delivery(deliveries, repeatGuard, writes, mayLead, role);
     return call(connection -> {
           repeatGuard.prepareFor(writes, tables.owner());

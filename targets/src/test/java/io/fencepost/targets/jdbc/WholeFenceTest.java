@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Witness;
 import io.fencepost.protocol.Write;
@@ -129,6 +130,20 @@ class WholeFenceTest extends OnEachServer {
     assertThat(verdicts(target, events[1].toBuilder().setMayRunAgain(true).build()))
         .containsExactly(APPLIED);
     assertThat(verdicts(target, repeated(onlyEvents("b", 9, 5, charge(9)))))
+        .containsExactly(APPLIED);
+  }
+
+  @Test
+  void aCopyFromBeforeATimeWithoutEventsParksNothing() {
+    Database charging = Server.database(server.process().url(), Way.COLUMNS.options);
+    Database.Builder plain = charging.toBuilder();
+    plain.getJdbcBuilder().clearEvents();
+    confirm(closeLater(Targets.connect(charging, owner)), withPart("a", 1, 0, "10"));
+    confirm(closeLater(Targets.connect(plain.build(), owner)), withPart("a", 2, 1, "20"));
+    Database again = charging.toBuilder().setCopiesGeneration(1).build();
+
+    Target target = closeLater(Targets.connect(again, owner));
+    assertThat(verdicts(target, repeated(onlyEvents("a", 3, 2, charge(3)))))
         .containsExactly(APPLIED);
   }
 

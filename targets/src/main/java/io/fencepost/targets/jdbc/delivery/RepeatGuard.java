@@ -3,11 +3,13 @@ package io.fencepost.targets.jdbc.delivery;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.OwnStatements;
 import io.fencepost.protocol.Witness;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.DatabaseSpec;
 import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.jdbc.KeySlots;
 import io.fencepost.targets.jdbc.LockedTokens;
@@ -45,7 +47,7 @@ public final class RepeatGuard {
       this.connection = connection;
       this.tokens = tokens;
       this.writes = writes;
-      copies = new TokenCopies(connection, slots, strategy);
+      copies = new TokenCopies(connection, slots, strategy, database);
     }
 
     /** For a write that has passed the fence. */
@@ -77,12 +79,12 @@ public final class RepeatGuard {
      */
     Map<Long, Integer> copiesOf(List<Write> passed) throws SQLException {
       List<Write> due = new ArrayList<>();
-      for (Write write : keepsCopies() ? passed : List.<Write>of()) {
+      for (Write write : DatabaseSpec.keepsTokenCopies(options) ? passed : List.<Write>of()) {
         if (!mayBeRepeat(write) || !isUnlikeItsCopy(write)) {
           due.add(write);
         }
       }
-      return TokenCopies.leftBy(due);
+      return copies.leftBy(due);
     }
 
     private boolean isUnlikeItsCopy(Write write) throws SQLException {
@@ -93,7 +95,8 @@ public final class RepeatGuard {
                 .map(Write::getEntity)
                 .distinct()
                 .toList();
-        unlikeTheirCopies = keepsCopies() ? copies.differing(repeats, tokens) : Set.of();
+        unlikeTheirCopies =
+            DatabaseSpec.keepsTokenCopies(options) ? copies.differing(repeats, tokens) : Set.of();
       }
       return unlikeTheirCopies.contains(write.getEntity());
     }
@@ -122,14 +125,16 @@ public final class RepeatGuard {
   }
 
   private final WriteStrategy strategy;
+  private final Database database;
   private final JdbcOptions options;
   private final UnansweredWrites unanswered;
   private final Predecessors predecessors;
   private List<Witness> witnesses = List.of();
 
-  public RepeatGuard(WriteStrategy strategy, JdbcOptions options, UnansweredWrites unanswered) {
+  public RepeatGuard(WriteStrategy strategy, Database database, UnansweredWrites unanswered) {
     this.strategy = strategy;
-    this.options = options;
+    this.database = database;
+    options = database.getJdbc();
     this.unanswered = unanswered;
     predecessors = new Predecessors(strategy);
   }
@@ -160,14 +165,6 @@ public final class RepeatGuard {
 
   Look look(Connection connection, LockedTokens tokens, KeySlots slots, List<Write> writes) {
     return new Look(connection, tokens, slots, writes);
-  }
-
-  /** Whether the database may get any write that does more than set a state. */
-  private boolean keepsCopies() {
-    OwnStatements own = options.getStatements();
-    return options.getEventsCount() > 0
-        || !own.getDelete().isBlank()
-        || !own.getWrite().equals(own.getRestore());
   }
 
   private boolean mayBeRepeat(Write write) {

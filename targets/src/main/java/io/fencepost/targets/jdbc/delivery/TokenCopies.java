@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import io.fencepost.protocol.Database;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.KeySlots;
@@ -22,14 +23,14 @@ import java.util.stream.Collectors;
  * in the same transaction as the fence. If the two differ, one has been put back without the other.
  * See journal/second-copy-of-tokens.md.
  */
-record TokenCopies(Connection connection, KeySlots slots, WriteStrategy strategy) {
+record TokenCopies(
+    Connection connection, KeySlots slots, WriteStrategy strategy, Database database) {
   /** The largest prime that a digit can hold. */
   private static final int MODULUS = (1 << KeySlots.DIGIT_BITS) - 3;
 
   /** Those of the entities whose copy is of another token than the fence's. */
   Set<String> differing(List<String> entities, LockedTokens tokens) throws SQLException {
-    Map<Long, Integer> digits =
-        slots.digits(connection, Lists.transform(entities, TokenCopies::hashOf));
+    Map<Long, Integer> digits = slots.digits(connection, Lists.transform(entities, this::hashOf));
     List<String> unlike =
         entities.stream()
             .filter(it -> digits.containsKey(hashOf(it)))
@@ -46,7 +47,7 @@ record TokenCopies(Connection connection, KeySlots slots, WriteStrategy strategy
   }
 
   /** The digits that these writes leave, by their hashes. */
-  static Map<Long, Integer> leftBy(List<Write> applied) {
+  Map<Long, Integer> leftBy(List<Write> applied) {
     Map<Long, Integer> digits = new HashMap<>();
     applied.forEach(write -> digits.put(hashOf(write.getEntity()), digitOf(write.getToken())));
     return digits;
@@ -57,9 +58,12 @@ record TokenCopies(Connection connection, KeySlots slots, WriteStrategy strategy
     return (int) Long.remainderUnsigned(token, MODULUS);
   }
 
-  private static long hashOf(String entity) {
+  /** Copies from before a time in which none were kept are stale, and so are not found. */
+  private long hashOf(String entity) {
     return Hashing.sha256()
         .newHasher()
+        .putInt(database.getId())
+        .putInt(database.getCopiesGeneration())
         .putString(entity, UTF_8)
         .putByte((byte) 0xfe)
         .hash()
