@@ -10,4 +10,11 @@
 | Any test of `targets` | A closed target's calls went on into the next test's database | The emptying waits for them |
 | Races of couriers | One sync outlasted PostgreSQL's lock wait | What met a rival's lock is offered again |
 
+The other races of rivals, and the waits that had Awaitility's ten seconds, were mended in the same way. Two more failed on a host that took half of the processor time:
+
+- The conformance tests took a write that a slow call had left open for a wrong answer. They offer it again.
+- `StoppedByEarlierVersionTest` ran a command before any node had made its first status, which took over the command's five seconds. It waits for one.
+
+`SlowSyncTest` and `JavaClientTest.renewedGrantOutlastsItsLease` would still fail after a stall of about a lease, which is what they are about.
+
 **The queue of tests** also leaves a quarter of a large machine idle, and gives the heavy classes four cores. It reruns nothing.

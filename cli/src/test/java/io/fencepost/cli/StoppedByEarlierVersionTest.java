@@ -115,6 +115,8 @@ class StoppedByEarlierVersionTest {
 
     assertHolds("patient-1", 1);
     eventually().until(() -> cluster.operator().tryDescribe().isPresent());
+    // A command gives a node five seconds, and a node's first status may take longer.
+    eventually().until(() -> cluster.tryStatus().isPresent());
     for (String database : List.of("lab", "beds")) {
       CommandRun.here("database", "remove", database, "--discard-backlog", "--yes", "--dir", folder)
           .assertSucceeded();
