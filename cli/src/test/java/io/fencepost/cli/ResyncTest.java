@@ -260,10 +260,9 @@ class ResyncTest {
 
   private void assertThatTheRowIsKept(String entity, String description) throws Exception {
     String version = "--if-version=" + client.get(entity).version();
-    CommandRun decision = run("reconcile", "wards", entity, version, "--keep=row", "--without-rewind");
-    assertThat(decision.exitCode())
-        .as("%s: %s", description, decision.err())
-        .isZero();
+    CommandRun decision =
+        run("reconcile", "wards", entity, version, "--keep=row", "--without-rewind");
+    assertThat(decision.exitCode()).as("%s: %s", description, decision.err()).isZero();
     assertThat(query("SELECT token FROM beds_fence WHERE entity = '%s'".formatted(entity)))
         .containsExactly(Long.toString(client.get(entity).version()));
   }
