@@ -104,11 +104,15 @@ final class UnadoptedRowTest {
       server.execute(
           "UPDATE patients SET visits = 7 WHERE id IN (4, 9)",
           "DELETE FROM fencepost_fence WHERE entity IN ('patient/4', 'patient/9')");
-      assertThat(run("database", "resync", "clinic").exitCode()).isEqualTo(3);
+      assertThat(run("database", "resync", "clinic", "--without-rewind").exitCode()).isEqualTo(3);
       assertThat(rows(server)).as("Rows without digests").contains("4 none 7 A", "9 7 B");
-      assertThat(run("database", "resync", "clinic", "--replace-changed").exitCode()).isEqualTo(3);
+      assertThat(
+              run("database", "resync", "clinic", "--without-rewind", "--replace-changed")
+                  .exitCode())
+          .isEqualTo(3);
       assertThat(rows(server)).contains("4 none 8 A", "9 7 B");
-      CommandRun replaced = run("database", "resync", "clinic", "--replace-unadopted");
+      CommandRun replaced =
+          run("database", "resync", "clinic", "--without-rewind", "--replace-unadopted");
       assertThat(replaced.exitCode()).isEqualTo(5);
       assertThat(replaced.out()).contains("with such a loss: 2.", "passed over: 3.");
       assertThat(rows(server)).contains("9 1 B");
