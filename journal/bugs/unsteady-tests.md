@@ -10,10 +10,11 @@
 | Any test of `targets` | A closed target's calls went on into the next test's database | The emptying waits for them |
 | Races of couriers | One sync outlasted PostgreSQL's lock wait | What met a rival's lock is offered again |
 
-The other races of rivals, and the waits that had Awaitility's ten seconds, were mended in the same way. Two more failed on a host that took half of the processor time:
+The other races of rivals, and the waits that had Awaitility's ten seconds, were mended in the same way. Three more failed on a host that took half of the processor time:
 
 - The conformance tests took a write that a slow call had left open for a wrong answer. They offer it again.
 - `StoppedByEarlierVersionTest` ran a command before any node had made its first status, which took over the command's five seconds. It waits for one.
+- `MissedSplitTest` needs its dead node to stay a voter, but its writes took over a minute, after which that node is rightly suspended. It now runs without suspensions, and so does `LostDisksTest`.
 
 `SlowSyncTest` and `JavaClientTest.renewedGrantOutlastsItsLease` would still fail after a stall of about a lease, which is what they are about.
 

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class MissedSplitTest {
   @RegisterExtension
   final TestCluster cluster =
-      new TestCluster(spec -> spec.shards(3).setting("snapshot_bytes", 5_000));
+      new TestCluster(
+          spec -> TestCluster.suspendingNobody(spec).shards(3).setting("snapshot_bytes", 5_000));
 
   @Test
   void aNodeThatMissedASplitDoesNotCountAsALostDisk() throws Exception {

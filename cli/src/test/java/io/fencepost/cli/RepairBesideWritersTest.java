@@ -94,7 +94,7 @@ class RepairBesideWritersTest {
     fill(way);
     postgres.execute("DELETE FROM " + name + " WHERE entity <> '0'");
 
-    assertNothingIsLost(3, "database resync NAME");
+    assertNothingIsLost(3, "database resync NAME --without-rewind");
   }
 
   @ParameterizedTest

@@ -236,6 +236,12 @@ public final class TestCluster
     delete(processes().process(name).data());
   }
 
+  /** For a test that needs a dead node to stay a voter, however long its other steps take. */
+  static ClusterSpec.Builder suspendingNobody(ClusterSpec.Builder spec) {
+    return spec.setting("suspend_after_millis", 3_600_000)
+        .setting("replace_after_millis", 3_600_000);
+  }
+
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
     shared = true;
