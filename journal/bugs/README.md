@@ -787,3 +787,9 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [SE1. An incomplete rewind lets a tied update pass](SE1-incomplete-rewind-lets-a-tied-update-pass.md)
 - [SE2. After a resync in a pause, tied updates stay held](SE2-resync-in-a-pause-frees-no-tied-update.md)
 - [SE3. A resync answers an alarm that arose behind its sweep](SE3-resync-answers-an-alarm-that-came-after-it.md)
+- [SD1. A word in a handler hid a swallowed error](SD1-word-in-a-handler.md)
+- [SD3. A stale second copy of a token parked a valid event](SD3-stale-copy-parks-a-valid-event.md)
+- [SD4. Handlers that followed the manual stopped their database](SD4-named-handler-stopped-its-database.md)
+- [SD5. An unguarded UPDATE whose row is right already is rejected](SD5-update-that-changes-nothing-is-rejected.md)
+- [SD6. A wait never ended behind a `read` that spelled the part anew](SD6-wait-never-ends-behind-a-read-that-respells.md)
+- [SD7. A part whose row a deferred trigger made was rejected](SD7-deferred-triggers-row.md)

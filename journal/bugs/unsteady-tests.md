@@ -16,6 +16,8 @@ The other races of rivals, and the waits that had Awaitility's ten seconds, were
 - `StoppedByEarlierVersionTest` ran a command before any node had made its first status, which took over the command's five seconds. It waits for one.
 - `MissedSplitTest` needs its dead node to stay a voter, but its writes took over a minute, after which that node is rightly suspended. It now runs without suspensions, and so does `LostDisksTest`.
 
+Seed 37 of `RewindStormTest` took a patch that the storm had delayed beyond its end for a wrong token. A complete rewind must now leave each entity at the last update that was ever applied, and no lower than before the restore.
+
 `SlowSyncTest` and `JavaClientTest.renewedGrantOutlastsItsLease` would still fail after a stall of about a lease, which is what they are about.
 
 **The queue of tests** also leaves a quarter of a large machine idle, and gives the heavy classes four cores. It reruns nothing.

@@ -84,7 +84,12 @@ class RewindStormTest {
 
       if (reports().stream().allMatch(it -> it.getRewind().getStage() == Rewind.Stage.COMPLETE)) {
         complete++;
-        whole.forEach((entity, token) -> assertThat(database.tokenOf(entity)).isEqualTo(token));
+        // A request that the storm has delayed may have added an update since.
+        whole.forEach(
+            (entity, token) ->
+                assertThat(database.tokenOf(entity))
+                    .isGreaterThanOrEqualTo(token)
+                    .isEqualTo(database.expected.appliedToken(entity, 0)));
         assertThat(reports()).noneMatch(it -> it.hasAlarm() || it.getParked() > 0);
       } else {
         incomplete++;
