@@ -18,6 +18,8 @@ The other races of rivals, and the waits that had Awaitility's ten seconds, were
 
 Seed 37 of `RewindStormTest` took a patch that the storm had delayed beyond its end for a wrong token. A complete rewind must now leave each entity at the last update that was ever applied, and no lower than before the restore.
 
+Four classes stated behaviour that format 10 has changed. `ResyncTest`, `UnadoptedRowTest` and `RepairBesideWritersTest` now give `--without-rewind`. `RestoreTest` expects the replaced cluster to refuse, and all that it had taken before to stay undelivered, which on some runs is nothing. An independent review read all of these changes.
+
 `SlowSyncTest` and `JavaClientTest.renewedGrantOutlastsItsLease` would still fail after a stall of about a lease, which is what they are about.
 
 **The queue of tests** also leaves a quarter of a large machine idle, and gives the heavy classes four cores. It reruns nothing.

@@ -1,0 +1,36 @@
+# Leads in format 10
+
+These come from reading, or were seen once. None has a case yet. Those that could lose data or answer wrongly come first in each list.
+
+## Delivery
+
+- `OwnReads.listsItsFields` matches only a prefix, so a `read` that joins a built object to a column counts as listing its fields. A part that wrote no row may then pass.
+- `Arrivals` keeps one fault for each entity. Reading its last write again may erase an earlier write's fault in the same transaction.
+- An unguarded `WITH ... UPDATE` that meets no row is called applied, and so is any `UPDATE` under MariaDB's `useAffectedRows`.
+- An update with only events, behind own statements, does not demand its row.
+- A `read` that is a `CALL` is not watched for a swallowing handler.
+- An unguarded `read` runs again after deferred triggers. If an event has archived the row, a valid update may be parked.
+- An event that changes what `read` gives holds the entity's waits.
+- A restored cluster may bring back an earlier generation of the tokens' copies, whose stale digits would park valid events. With nine million entities those copies take about three levels of slots.
+
+## Fail-overs
+
+- If placement records a database's new address while the shards wait, and the nodes then restart, that address vouches for their disks.
+- After `resync --without-rewind` or `--only-fence-lost` has left rows, `reconcile` advises a rewind. That would probably deliver them after later tied updates.
+- An answer from a receipt skips the wait for the clocks.
+- A restore from a survivor's folder carries no kept updates. A backup at the peak may carry only a part of the last minute, and only the node's log says so.
+- A fail-over just after a take-over could bring back the old stamp, and so have all updates for that database refused.
+- `history` may exit 0 on a closed history that lacks later updates.
+
+## Limits
+
+- `parkedInBackup` has no bound. `Conflicts` reads outside the couriers' budget, and `Pointers.follow` holds all of a block's log entries at once.
+- The 16 KiB that `ConnectionLimit` charges for an idle connection have not been measured.
+- A node that is cut off from a database may keep its shards for as long as another node stays slow.
+- An alarm that nobody answers lets kept updates fill the disk until one and a half reserves are left.
+
+## Checks
+
+- About a hundred older cases and several plans of the promise check were given `unguarded` or `--without-rewind`, and have not run since. Others may expect an ordered database to go on under an alarm.
+- The mutants have not run. `raft-time-outs-grow` may now survive.
+- `UnsyncedServerTest` and the tests that use `OnEachServer.offer` fail if a call takes over 10 s.
