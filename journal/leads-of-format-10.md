@@ -31,6 +31,14 @@ These come from reading, or were seen once. None has a case yet. Those that coul
 
 ## Checks
 
+The cases QA to QU and SA to SE ran on `12ca7784`, eight at a time, and SE3 had not ended. All said what the lists say, but for these.
+
+- QC3 and QC6 can no longer set themselves up. QC3's first rewind now finds everything, and QC6's plain resync is refused. Both said `gone` before the other fixes joined theirs, and `BranchingHistoriesTest` covers them. They need adapting.
+- QF3 ran out of time at 1,084,589 of its 1,100,000 updates. QA1, which is the same bug, said `gone`. QA3 could not tell.
+- QA2, QE5, QG8 and QG9 said `gone` once. They stay listed, since only QA2 has had a fix, and it has failed once since.
+
+Beyond that:
+
 - About a hundred older cases and several plans of the promise check were given `unguarded` or `--without-rewind`, and have not run since. Others may expect an ordered database to go on under an alarm.
 - The mutants have not run. `raft-time-outs-grow` may now survive.
 - `UnsyncedServerTest` and the tests that use `OnEachServer.offer` fail if a call takes over 10 s.
