@@ -31,7 +31,7 @@ These come from reading, or were seen once. None has a case yet. Those that coul
 
 ## Checks
 
-The cases QA to QU and SA to SE ran on `12ca7784`, eight at a time, and SE3 had not ended. All said what the lists say, but for these.
+The cases QA to QU and SA to SE ran on `12ca7784`, eight at a time: 55 said `gone`, 39 showed their bugs, and 4 could not tell. All said what the lists say, but for these.
 
 - QC3 and QC6 can no longer set themselves up. QC3's first rewind now finds everything, and QC6's plain resync is refused. Both said `gone` before the other fixes joined theirs, and `BranchingHistoriesTest` covers them. They need adapting.
 - QF3 ran out of time at 1,084,589 of its 1,100,000 updates. QA1, which is the same bug, said `gone`. QA3 could not tell.
