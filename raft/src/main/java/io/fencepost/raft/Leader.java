@@ -61,6 +61,10 @@ final class Leader {
     return serving;
   }
 
+  boolean isHandingOver() {
+    return successor != null;
+  }
+
   boolean sendsTo(NodeId peer) {
     return followers.containsKey(peer);
   }

@@ -327,6 +327,11 @@ public final class RaftReplica {
     }
   }
 
+  /** Whether it leads, and has named a successor. */
+  public boolean isHandingOver() {
+    return leader != null && leader.isHandingOver();
+  }
+
   /**
    * A leader steps down without finishing what it has begun, and tells that voter to stand. It is
    * for one that is too slow to {@link #transferTo} anyone.

@@ -3,7 +3,10 @@ package io.fencepost.node.engine;
 import static io.fencepost.node.engine.LocalEngines.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencepost.raft.NodeId;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,7 +18,6 @@ class LeadershipTest {
       nodes.awaitWords("a", "one");
       nodes.stop("a");
       eventually().until(() -> nodes.on("b").ledTerm + nodes.on("c").ledTerm > 0);
-      nodes.on("a").ledTerm = 0;
       nodes.commit("two");
       nodes.stop("b", "c");
 
@@ -26,6 +28,19 @@ class LeadershipTest {
 
       eventually().until(() -> a.ledTerm > 0);
       nodes.awaitWords("a", "one", "two");
+    }
+  }
+
+  @Test
+  void aProposalThatMeetsAHandOverIsCommittedOrEndsTheReign(@TempDir Path root) {
+    String[] words = IntStream.range(0, 20).mapToObj(it -> "word " + it).toArray(String[]::new);
+    try (LocalEngines nodes = new LocalEngines(root, "a", "b", "c")) {
+      for (String word : words) {
+        NodeId heir = new NodeId(nodes.followers().get(0));
+        nodes.hostOn(nodes.leader()).run(raft -> raft.transferTo(heir));
+        nodes.commit(word);
+      }
+      List.of("a", "b", "c").forEach(node -> nodes.awaitWords(node, words));
     }
   }
 

@@ -18,16 +18,21 @@ import io.fencepost.protocol.Member;
 import io.fencepost.protocol.ReplicaReport;
 import io.fencepost.protocol.ReshapeResponse;
 import io.fencepost.protocol.ShardLayout;
+import io.fencepost.raft.ReplicaStatus;
+import io.fencepost.raft.Role;
 import io.fencepost.targets.ConnectionPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
@@ -35,6 +40,7 @@ import org.awaitility.core.ConditionFactory;
 /** Real engines in this process, with one group of {@link Words}. */
 final class LocalEngines implements AutoCloseable {
   private static final List<String> NODES = List.of("a", "b", "c", "d");
+  private static final Set<Role> STANDING = Set.of(Role.PRE_CANDIDATE, Role.CANDIDATE);
 
   private record Running(Health health, Loops loops, Engine engine) {}
 
@@ -138,12 +144,32 @@ final class LocalEngines implements AutoCloseable {
     return root.resolve(node).resolve("shard-0/replica");
   }
 
+  /** Waits for one that will stay. The first after a start may only pass the lead on. */
   String leader() {
     return eventually()
-        .until(
-            () -> words.keySet().stream().filter(node -> on(node).ledTerm != 0).findAny(),
-            Optional::isPresent)
+        .pollDelay(Duration.ZERO)
+        .until(() -> latestLeader().filter(this::staysLeader), Optional::isPresent)
         .orElseThrow();
+  }
+
+  private Optional<String> latestLeader() {
+    return words.keySet().stream()
+        .filter(node -> running.containsKey(node) && on(node).ledTerm != 0)
+        .max(Comparator.comparingLong(node -> on(node).ledTerm));
+  }
+
+  private boolean staysLeader(String node) {
+    ReplicaHost host = hostOn(node);
+    ReplicaStatus own = host.status();
+    boolean hasRival =
+        Services.names(own.latest().members().voters()).stream()
+            .filter(voter -> running.containsKey(voter) && words.containsKey(voter))
+            .map(voter -> hostOn(voter).status())
+            .anyMatch(it -> it.term() > own.term() || STANDING.contains(it.role()));
+    return !hasRival
+        && host.ask(raft -> host.feed.ledTerm() == own.term() && !raft.isHandingOver())
+            .exceptionally(stopped -> false)
+            .join();
   }
 
   /** The founders that do not lead. */
@@ -154,10 +180,31 @@ final class LocalEngines implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * Proposes the word once in each reign, until a leader that stays has it. A leader has replayed
+   * all that earlier reigns can still commit, so no word is committed twice.
+   */
   void commit(String word) {
-    Words leader = on(leader());
-    leader.log.propose(leader.ledTerm, word.getBytes(UTF_8));
-    eventually().until(() -> leader.replayed.contains(word));
+    AtomicLong proposedIn = new AtomicLong();
+    eventually()
+        .pollDelay(Duration.ZERO)
+        .until(
+            () ->
+                latestLeader()
+                    .filter(node -> hasElsePropose(on(node), word, proposedIn))
+                    .filter(this::staysLeader),
+            Optional::isPresent);
+  }
+
+  private static boolean hasElsePropose(Words leader, String word, AtomicLong proposedIn) {
+    // The term is read first, or the word could be missed in one reign and proposed in the next.
+    long term = leader.ledTerm;
+    boolean hasWord = leader.replayed.contains(word);
+    if (!hasWord && term > proposedIn.get()) {
+      proposedIn.set(term);
+      leader.log.propose(term, word.getBytes(UTF_8));
+    }
+    return hasWord;
   }
 
   void awaitWords(String node, String... expected) {

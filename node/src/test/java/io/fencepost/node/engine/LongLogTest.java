@@ -1,12 +1,9 @@
 package io.fencepost.node.engine;
 
 import static io.fencepost.node.engine.LocalEngines.eventually;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -31,11 +28,11 @@ class LongLogTest {
   void everyIndexLevelsOffAndAFollowerThatWasAwayCatchesUp() {
     System.setProperty(ENTRIES, "" + MOST_ENTRIES);
     try (LocalEngines nodes = new LocalEngines(root, "a", "b", "c")) {
-      commit(nodes, WORDS[0]);
+      nodes.commit(WORDS[0]);
       String away = nodes.followers().get(0);
       nodes.awaitWords(away, WORDS[0]);
       nodes.stop(away);
-      List.of(WORDS).subList(1, WORDS.length).forEach(word -> commit(nodes, word));
+      List.of(WORDS).subList(1, WORDS.length).forEach(nodes::commit);
       NODES.stream().filter(it -> !it.equals(away)).forEach(it -> awaitShortLog(nodes, it));
 
       nodes.start(away);
@@ -47,7 +44,7 @@ class LongLogTest {
   @Test
   void aLogThatIsTooLongAlreadyOpensWholeAndIsThenCut() {
     try (LocalEngines nodes = new LocalEngines(root, "a", "b", "c")) {
-      List.of(WORDS).forEach(word -> commit(nodes, word));
+      List.of(WORDS).forEach(nodes::commit);
       NODES.forEach(node -> nodes.awaitWords(node, WORDS));
       nodes.stop("a", "b", "c");
 
@@ -57,24 +54,6 @@ class LongLogTest {
       NODES.forEach(node -> nodes.awaitWords(node, WORDS));
       NODES.forEach(node -> awaitShortLog(nodes, node));
     }
-  }
-
-  /** Among so many, one may meet a change of leader. It is then proposed again. */
-  private static void commit(LocalEngines nodes, String word) {
-    AtomicLong proposedIn = new AtomicLong();
-    eventually()
-        .pollDelay(Duration.ZERO)
-        .until(
-            () -> {
-              Words leader = nodes.on(nodes.leader());
-              long term = leader.ledTerm;
-              boolean isCommitted = leader.replayed.contains(word);
-              if (!isCommitted && term > proposedIn.get()) {
-                proposedIn.set(term);
-                leader.log.propose(term, word.getBytes(UTF_8));
-              }
-              return isCommitted;
-            });
   }
 
   private static void awaitShortLog(LocalEngines nodes, String node) {
