@@ -72,6 +72,7 @@ final class MariaDbAtomicity implements Atomicity {
   private final List<String> trusted;
   private final MariaDbIsolation isolation;
   private final MariaDbHandlers handlers;
+  private final MariaDbSequences sequences;
   private final CachedCheck bill = new CachedCheck();
 
   MariaDbAtomicity(MariaDb dialect, List<String> statements, List<String> trusted) {
@@ -79,6 +80,7 @@ final class MariaDbAtomicity implements Atomicity {
     this.statements = statements;
     isolation = new MariaDbIsolation(statements);
     handlers = new MariaDbHandlers(dialect, trusted);
+    sequences = new MariaDbSequences(dialect);
   }
 
   @Override
@@ -101,6 +103,7 @@ final class MariaDbAtomicity implements Atomicity {
     if (fault.isPresent() && halfDone.isEmpty()) {
       throw new SQLException(fault.get());
     }
+    sequences.prepare(connection);
     // Those that are half done are to be parked first, which needs their tokens.
     Transactions.of(connection).once(this, String.class, () -> fault.orElse(""));
   }
@@ -214,6 +217,7 @@ final class MariaDbAtomicity implements Atomicity {
     MariaDbCuts.requireNoneUnseen(
         connection, mayNameAny ? programs : writers.subList(own.size(), writers.size()), trusted);
     handlers.learn(own, writers);
+    sequences.learn(connection, own, programs, mayNameAny ? programs : writers);
     return Optional.empty();
   }
 

@@ -202,6 +202,15 @@ final class MariaDbCatalogue {
     return false;
   }
 
+  /** The tables in which a default uses a sequence. The text of each is that column's name. */
+  static List<Entry> tablesWithSequences(Connection connection) throws SQLException {
+    return entries(
+        connection,
+        """
+        SELECT table_schema, table_name, column_name, '', FALSE, '', '' FROM information_schema.columns
+        WHERE column_default REGEXP '(next|last|set)val[(]' AND table_schema""");
+  }
+
   static List<Entry> programs(Connection connection) throws SQLException {
     return entries(
         connection,

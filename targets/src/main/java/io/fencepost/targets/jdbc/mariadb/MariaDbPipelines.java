@@ -38,8 +38,10 @@ import org.mariadb.jdbc.message.ClientMessage;
 import org.mariadb.jdbc.message.client.ExecutePacket;
 import org.mariadb.jdbc.message.client.PreparePacket;
 import org.mariadb.jdbc.message.client.QueryPacket;
+import org.mariadb.jdbc.message.client.QueryWithParametersPacket;
 import org.mariadb.jdbc.message.server.OkPacket;
 import org.mariadb.jdbc.plugin.Codec;
+import org.mariadb.jdbc.util.ClientParser;
 import org.mariadb.jdbc.util.ParameterList;
 import org.mariadb.jdbc.util.constants.ServerStatus;
 
@@ -96,10 +98,19 @@ final class MariaDbPipelines {
   /** The least recently used comes first. None may be closed in the middle of a pipeline. */
   private final Map<String, Prepared> prepared = new LinkedHashMap<>(16, 0.75f, true);
 
+  private boolean writesAsText;
+
   MariaDbPipelines(Connection connection, Handover handover) {
     this.handover = handover;
     this.connection = connection;
     plain = connection.createStatement();
+  }
+
+  /**
+   * See {@link MariaDbSequences}. They are still prepared, so that no fault of syntax quotes data.
+   */
+  void writeAsText(boolean asText) {
+    writesAsText = asText;
   }
 
   /** The server runs them all, even if one fails. Gives those of the answers that have rows. */
@@ -188,9 +199,28 @@ final class MariaDbPipelines {
       boolean isTypeless = value == null && step.settings() == Handover.Settings.DEPARTMENTS;
       parameters.set(i, isTypeless ? TYPELESS_NULL : parameterOf(value));
     }
+    if (writesAsText && mayWrite(step)) {
+      ClientMessage text = textOf(step.sql(), parameters);
+      return new Message(text, plain, rowsAtOnce, taker, failed);
+    }
     ClientMessage run =
         new ExecutePacket(statement.handle(), parameters, step.sql(), statement.owner(), null);
     return new Message(run, statement.owner(), rowsAtOnce, taker, failed);
+  }
+
+  /** A CALL leaves that to its procedure, and may need a marker for an argument that it changes. */
+  private static boolean mayWrite(Step step) {
+    return step.settings() == Handover.Settings.DEPARTMENTS
+        ? !step.sql().stripLeading().regionMatches(true, 0, "CALL", 0, 4)
+        : step.settings() != Handover.Settings.FOR_READS && !step.sql().startsWith("SELECT");
+  }
+
+  /** The driver puts the values into the text. */
+  private ClientMessage textOf(String sql, ParameterList parameters) {
+    boolean hasNoEscapes =
+        (connection.getContext().getServerStatus() & ServerStatus.NO_BACKSLASH_ESCAPES) != 0;
+    return new QueryWithParametersPacket(
+        null, ClientParser.parameterParts(sql, hasNoEscapes), parameters, null);
   }
 
   @SuppressWarnings("unchecked") // The codec has said that it takes the value.

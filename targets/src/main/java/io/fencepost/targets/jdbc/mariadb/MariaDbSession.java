@@ -150,6 +150,11 @@ public final class MariaDbSession implements Session {
     return connection.isValid(1) && defaults.equals(Sql.ask(connection, DEFAULTS));
   }
 
+  /** See {@link MariaDbSequences}. */
+  void writeAsText(boolean asText) {
+    pipelines.writeAsText(asText);
+  }
+
   /** A transaction keeps the isolation that it began with, so it is begun once more. */
   @Override
   public void send(@Nullable Isolation beginning, Pipeline pipeline) throws SQLException {
