@@ -109,6 +109,21 @@ public interface Dialect {
   void run(Connection connection, String sql, List<JsonNode> arguments, Step.CountCheck met)
       throws SQLException;
 
+  /** False if {@link #run} is told only of the rows that have changed. */
+  default boolean countsRowsMet() {
+    return true;
+  }
+
+  /** Tells whether an UPDATE has just counted no row only because its row was right already. */
+  interface Redundancy {
+    boolean explains(String sql, List<JsonNode> arguments) throws SQLException;
+  }
+
+  /** Empty if no table skips such a row. */
+  default Optional<Redundancy> redundancy(Connection connection) throws SQLException {
+    return Optional.empty();
+  }
+
   /** The statement that makes the {@link HistoryTable}, if it is missing. */
   String defineHistory();
 

@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A department's statement, with a {@code ?} in place of each named parameter.
@@ -52,6 +53,9 @@ public record NamedStatement(
   private static final Pattern ALLOWED =
       Pattern.compile(
           "(?is)[\\s(]*(INSERT|UPDATE|DELETE|MERGE|REPLACE|CALL|SELECT|WITH|DO(?!\\s*('|LANGUAGE)))\\b.*");
+
+  private static final Pattern WITH =
+      Pattern.compile("(?is)^WITH\\b.*?\\)\\s*+(?=(?:SELECT|INSERT|UPDATE|DELETE|MERGE)\\b)");
 
   private static final String HIDDEN_CODE =
       "the server would run what looks like a comment. Put a space after -- or between the two"
@@ -123,8 +127,31 @@ public record NamedStatement(
                     .repeat(found.group().length()));
   }
 
+  /** Its outline from its own verb on, with spaces for all that stands within brackets. */
+  String mainClause(Dialect dialect) {
+    char[] text = outline(dialect, sql).toCharArray();
+    for (int at = 0, depth = 0; at < text.length; at++) {
+      char next = text[at];
+      depth -= next == ')' ? 1 : 0;
+      text[at] = depth > 0 ? ' ' : next;
+      depth += next == '(' ? 1 : 0;
+    }
+    return WITH.matcher(new String(text).stripLeading()).replaceFirst("");
+  }
+
   boolean isUpdate(Dialect dialect) {
-    return outline(dialect, sql).stripLeading().regionMatches(true, 0, "UPDATE", 0, 6);
+    return mainClause(dialect).regionMatches(true, 0, "UPDATE", 0, 6);
+  }
+
+  /** The fields that it takes from a part which has those, or the ones that they lie within. */
+  public List<String> fieldsAmong(List<String> ofPart) {
+    return parameters.stream()
+        .flatMap(
+            it ->
+                isField(it)
+                    ? Stream.of(pointerOf(it).getMatchingProperty())
+                    : ofPart.stream().filter(any -> it.equals("value")))
+        .toList();
   }
 
   static boolean isField(String parameter) {

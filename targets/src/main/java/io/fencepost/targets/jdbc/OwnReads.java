@@ -58,8 +58,12 @@ public final class OwnReads {
   /** What a warning quotes, as far as the server has neither shortened nor escaped it. */
   private static final Pattern QUOTED = Pattern.compile("'((?:(?!\\.{3})[ -~&&[^'?\\\\]])*+)");
 
+  /** In a main clause, such an object with nothing joined to it. */
   private static final Pattern LISTS_FIELDS =
-      Pattern.compile("(?i)\\s*+SELECT\\s++(?:jsonb?_build_object|JSON_OBJECT)\\s*+\\(\\s*+'");
+      Pattern.compile(
+          "(?i)SELECT\\s++(?:jsonb?_build_object|JSON_OBJECT)\\s*+\\( *+\\)(?:::|[\\w'\\s])*?(?:\\bFROM\\b|$)");
+
+  private static final Pattern NAMES_A_FIELD = Pattern.compile("(?i)object\\s*+\\(\\s*+'");
 
   private static final ByteString NOT_JSON = ByteString.copyFromUtf8("-");
 
@@ -106,9 +110,9 @@ public final class OwnReads {
     return hashOfKeys;
   }
 
-  /** What it means that a row with the given fields lacks the missing ones. */
-  public ReadScope scope(List<String> given, List<String> missing) {
-    return ReadScope.of(own, List.of(), given, missing);
+  /** What it means that an object with the given fields lacks the missing ones. */
+  public ReadScope scope(List<String> path, List<String> given, List<String> missing) {
+    return ReadScope.of(own, path, given, missing);
   }
 
   /** False for a statement such as {@code SELECT NULL}, which says that parts do not matter. */
@@ -118,7 +122,8 @@ public final class OwnReads {
 
   /** Whether {@code read} builds its object from fields that it {@link #names}. */
   public boolean listsItsFields() {
-    return LISTS_FIELDS.matcher(own.getRead()).lookingAt();
+    return LISTS_FIELDS.matcher(read.mainClause(dialect)).lookingAt()
+        && NAMES_A_FIELD.matcher(own.getRead()).find();
   }
 
   public boolean names(String field) {

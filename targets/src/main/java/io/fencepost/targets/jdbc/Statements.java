@@ -14,6 +14,7 @@ import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.delivery.Arrivals;
 import io.fencepost.targets.jdbc.delivery.ReadGuard;
 import io.fencepost.targets.jdbc.delivery.RowVerdict;
+import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.session.Step;
 import io.fencepost.targets.jdbc.ties.Foresight;
 import io.fencepost.targets.jdbc.ties.TyingFields;
@@ -41,6 +42,8 @@ final class Statements implements WriteStrategy {
       "Its tokens can be read back. To import or verify its parts, add the statements read and keys.";
   private static final String NEEDS_A_WORD =
       "Its statements have no read, so an update could overwrite someone else's change unseen, and none is delivered. Add read and keys to them, with `fencepost database set`. If nobody else changes what they write, or they only add rows, add \"unguarded\": true instead.";
+  private static final String CANNOT_COUNT =
+      "Under useAffectedRows=true, nothing shows whether an unguarded UPDATE has met its row, so no update is delivered. Add read and keys in place of \"unguarded\", or take that parameter out of the URL, or CALL a procedure that checks for the row.";
   private static final String UNGUARDED =
       "It is unguarded, so updates overwrite changes from outside. After a restore of the cluster, a row that lacks fields of its part is adopted only if the read statement itself names each field that it gives.";
   private static final String WITHHOLDS =
@@ -60,12 +63,14 @@ final class Statements implements WriteStrategy {
   /** Those of the statements that do nothing where they find no row. */
   private final List<NamedStatement> updates;
 
+  private final CountedUpdates counted;
   private final boolean hasTyingFields;
 
   Statements(Dialect dialect, String fenceName, OwnStatements own, boolean hasTyingFields) {
     this.hasTyingFields = hasTyingFields;
     this.dialect = dialect;
     runner = new StatementRunner(dialect);
+    counted = new CountedUpdates(dialect);
     fence = dialect.fenceTable(fenceName, false);
     written = new WrittenParts(fence);
     write = NamedStatement.parse(dialect, own.getWrite());
@@ -86,6 +91,13 @@ final class Statements implements WriteStrategy {
     if (lacksGuard()) {
       throw new SQLException(NEEDS_A_WORD);
     }
+    if (lacksCount()) {
+      throw new SQLException(CANNOT_COUNT);
+    }
+  }
+
+  private boolean lacksCount() {
+    return !isGuarded && !updates.isEmpty() && !dialect.countsRowsMet();
   }
 
   private boolean lacksGuard() {
@@ -139,6 +151,7 @@ final class Statements implements WriteStrategy {
     Optional<WrittenParts.Notes> notes =
         keepsNotes() ? written.begin(connection, writes) : Optional.empty();
     Arrivals arrivals = new Arrivals(reads);
+    CountedUpdates.Inquiry inquiry = counted.begin(connection, arrivals);
     // The guard reads first, so that it also notices a change after any of the other reads.
     ReadGuard guard =
         reads != null && isGuarded
@@ -212,7 +225,6 @@ final class Statements implements WriteStrategy {
 
       @Override
       public void write(List<Write> withData) throws SQLException {
-        List<StatementRunner.Run> runs = new ArrayList<>();
         for (Write each : withRestoresApart(withData)) {
           if (each.getValue().isEmpty()
               && setsState(each)
@@ -221,6 +233,12 @@ final class Statements implements WriteStrategy {
               && notes.get().isDeleted(each.getEntity())) {
             continue;
           }
+          if (guard == null && reads != null && !setsState(each)) {
+            notes
+                .flatMap(it -> it.digestOf(each.getEntity()))
+                .or(() -> WrittenParts.importedPartOf(each).map(PartDigest::of))
+                .ifPresent(digest -> arrivals.noteEarlierPart(each.getEntity(), digest));
+          }
           notes.ifPresent(it -> it.add(each));
           NamedStatement needed = statementFor(each);
           boolean mustMeetRow =
@@ -228,11 +246,14 @@ final class Statements implements WriteStrategy {
                   && updates.contains(needed)
                   && !each.getValue().isEmpty()
                   && (!each.getAlsoRestores() || needed.equals(restore));
-          runs.add(
-              new StatementRunner.Run(
-                  needed, needed.arguments(each), mustMeetRow ? arrivals::noteRowsMet : any -> {}));
+          Step.CountCheck met =
+              mustMeetRow ? rows -> arrivals.noteRowsMet(each, needed, rows) : any -> {};
+          runner.run(
+              connection, List.of(new StatementRunner.Run(needed, needed.arguments(each), met)));
+          if (mustMeetRow) {
+            inquiry.after(each, needed);
+          }
         }
-        runner.run(connection, runs);
         if (guard != null) {
           guard.readBack(withData);
         } else {
@@ -269,7 +290,12 @@ final class Statements implements WriteStrategy {
       /** Its notes have a form of their own. */
       @Override
       public SortedMap<String, Applied> finish(List<Write> passed) throws SQLException {
-        arrivals.requireAll(connection);
+        Sql.afterQueued(
+            connection,
+            () -> {
+              inquiry.requireAsked();
+              arrivals.requireAll();
+            });
         if (notes.isPresent()) {
           notes.get().store(passed);
         }
@@ -350,6 +376,9 @@ final class Statements implements WriteStrategy {
                     ? Findings.problem("reading", NEEDS_A_WORD)
                     : Findings.good("reading", UNREADABLE))
             : new OwnReadsCheck(dialect, reads).run(connection));
+    if (lacksCount()) {
+      findings.add(Findings.problem("reading", CANNOT_COUNT));
+    }
     if (reads != null && !isGuarded) {
       findings.add(Findings.warning("reading", UNGUARDED));
     } else if (reads != null && withholdsWithinArrays(connection, reads)) {

@@ -9,10 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.OwnStatements;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
+import io.fencepost.targets.jdbc.delivery.Arrivals;
+import io.fencepost.targets.jdbc.mariadb.MariaDb;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -83,13 +88,197 @@ class ArrivalsTest extends OnEachServer {
         .containsExactly(APPLIED, REJECTED, APPLIED);
   }
 
-  @Test
-  void soIsOneThatLeavesTheEarlierPart() {
-    Target target = connect("{%s}".formatted(reading(/* isUnguarded= */ false)));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatLeavesTheEarlierPart(boolean isUnguarded) {
+    Target target = connect("{%s}".formatted(reading(isUnguarded)));
     offer(target, part("a", 1, 0, 1));
 
     assertThat(verdicts(target, part("a", 2, 1, -1), part("b", 3, 0, 1), part("b", 4, 3, -1)))
         .containsExactly(REJECTED, APPLIED, REJECTED);
+  }
+
+  /** The statement stores the part in one piece, and passes over a closed record. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noKindOfChangeMayBePassedOver(boolean isUnguarded) {
+    server.execute("CREATE TABLE docs (id varchar(9) PRIMARY KEY, doc text, closed bool)");
+    String write =
+        "INSERT INTO docs VALUES (:entity, :value, FALSE) "
+            + server.either(
+                "ON CONFLICT (id) DO UPDATE SET doc = excluded.doc WHERE NOT docs.closed",
+                "ON DUPLICATE KEY UPDATE doc = IF(closed, doc, VALUES(doc))");
+    Target target =
+        connect(
+            """
+            {statements: {write: '%s', unguarded: %s, read: 'SELECT doc FROM docs WHERE id = :entity',
+              keys: 'SELECT id FROM docs WHERE id > :after ORDER BY id LIMIT :limit'}}"""
+                .formatted(write, isUnguarded));
+    String first = "{'a':['x','y'],'b':'z','c':[{'d':1}]}";
+    List<String> changes =
+        List.of(
+            first.replace("'y'", "'y','w'"),
+            first.replace(",'y'", ""),
+            first.replace("'x','y'", ""),
+            first.replace("'z'", "null"),
+            first.replace("'z'", "['z']"),
+            first.replace("'b':'z',", ""),
+            first.replace("'b'", "'e':1,'b'"),
+            first.replace(":1", ":2"),
+            first.replace(":1", ":1,'e':1"));
+
+    for (int i = 0; i < changes.size(); i++) {
+      offer(target, withPart("p" + i, 1, 0, json(first)));
+      server.execute("UPDATE docs SET closed = TRUE");
+      assertThat(verdicts(target, withPart("p" + i, 2, 1, json(first)))).containsExactly(APPLIED);
+      Write change = withPart("p" + i, 3, 2, json(changes.get(i)));
+      assertThat(verdicts(target, change)).as(changes.get(i)).containsExactly(REJECTED);
+      server.execute("UPDATE docs SET closed = FALSE");
+      assertThat(verdicts(target, change)).as(changes.get(i)).containsExactly(APPLIED);
+    }
+  }
+
+  @Test
+  void aFieldThatTheReadRespellsHidesNoOther() {
+    Target target =
+        connect("{%s}".formatted(reading(false).replace("'v', v", "'v', v, 'unit', 'MG'")));
+    offer(target, withPart("a", 1, 0, json("{'v':1,'unit':'mg'}")));
+
+    assertThat(verdicts(target, withPart("a", 2, 1, json("{'v':1,'unit':'Mg'}"))))
+        .containsExactly(APPLIED);
+    assertThat(verdicts(target, withPart("a", 3, 2, json("{'v':-1,'unit':'mg'}"))))
+        .containsExactly(REJECTED);
+  }
+
+  @Test
+  void aReadThatJoinsAColumnToItsFieldsNeedsARowForAnyPart() {
+    String rest =
+        server.either(
+            "jsonb_build_object('n', v) || to_jsonb(t)",
+            "JSON_MERGE_PATCH(JSON_OBJECT('n', v), id)");
+    Target target =
+        connect("{%s}".formatted(reading(false).replaceFirst("\\w+\\('v', v\\)", rest)));
+
+    assertThat(
+            verdicts(target, part("a", 1, 0, -1), withPart("b", 2, 0, json("{'n':null,'v':-1}"))))
+        .containsExactly(REJECTED, REJECTED);
+  }
+
+  @Test
+  void anUpdateBehindWithMustMeetItsRowToo() {
+    assumeTrue(server == Server.POSTGRES);
+    server.execute("INSERT INTO t VALUES ('a', 0)");
+    Target target =
+        connect(
+            "{statements: {write: 'WITH n(v) AS (SELECT :value.v::int) UPDATE t SET v = n.v FROM n WHERE id = :entity'}}");
+
+    assertThat(verdicts(target, part("a", 1, 0, 1), part("b", 2, 0, 2)))
+        .containsExactly(APPLIED, REJECTED);
+  }
+
+  @Test
+  void anUpdateWhoseCountSaysNothingIsNotRun() {
+    assumeTrue(server == Server.MARIADB);
+    String url = server.process().url();
+    Target target =
+        connect(
+            url + (url.contains("?") ? "&" : "?") + "useAffectedRows=true",
+            "{statements: {%s}}".formatted(UPDATE));
+
+    assertThat(problemsOf(target)).contains("useAffectedRows");
+    assertThatThrownBy(() -> offer(target, part("a", 1, 0, 1)))
+        .hasMessageContaining("useAffectedRows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"before_it", "then_after_it"})
+  void aRowThatIsSkippedForBeingRightIsMetButNotOneThatATriggerRefuses(String refusing) {
+    assumeTrue(server == Server.POSTGRES);
+    server.execute(
+        "INSERT INTO t VALUES ('a', 1), ('c', 1)",
+        "CREATE TRIGGER quiet BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+        "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN CASE WHEN NEW.v >= 0 THEN NEW END; END $$",
+        "CREATE TRIGGER %s BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION refuse()"
+            .formatted(refusing));
+    Target target = connect("{statements: {%s}}".formatted(UPDATE));
+
+    assertThat(
+            verdicts(
+                target,
+                part("a", 1, 0, 1),
+                part("a", 2, 1, 2),
+                part("a", 3, 2, 2),
+                part("b", 4, 0, 1),
+                part("c", 5, 0, -1)))
+        .containsExactly(APPLIED, APPLIED, APPLIED, REJECTED, REJECTED);
+    assertThat(server.query("SELECT v FROM t ORDER BY id")).containsExactly("2", "1");
+  }
+
+  @Test
+  void aReadThatShowsAllThatAnUpdateWritesOutweighsItsCount() {
+    String sparing = "write: 'UPDATE t SET v = :value.v WHERE id = :entity AND v <> :value.v%s'";
+    Target target = connect("{%s}".formatted(reading(true).replace(CALL, sparing.formatted(""))));
+    Target blind =
+        connect(
+            "{%s}"
+                .formatted(
+                    reading(true).replace(CALL, sparing.formatted(" AND :value.unread < 1"))));
+    offer(target, withPart("a", 1, 0, ""));
+    server.execute("INSERT INTO t VALUES ('a', 1)");
+
+    assertThat(verdicts(target, part("a", 2, 1, 1))).containsExactly(APPLIED);
+    assertThat(verdicts(blind, withPart("a", 3, 2, json("{'v':1,'unread':0}"))))
+        .containsExactly(REJECTED);
+  }
+
+  @Test
+  void aSecondReadingClearsOnlyItsOwnWritesFault() throws Exception {
+    OwnReads reads =
+        new OwnReads(
+            MariaDb.at("jdbc:mariadb://unused/"),
+            OwnStatements.newBuilder().setRead("SELECT :entity").setKeys("SELECT :after").build());
+    Arrivals arrivals = new Arrivals(reads);
+    Write second = part("a", 2, 1, 2);
+    arrivals.judge(part("a", 1, 0, 1), ByteString.EMPTY);
+    arrivals.judge(second, second.getValue());
+    arrivals.judge(second, second.getValue());
+
+    assertThatThrownBy(arrivals::requireAll).hasMessageContaining("gave no row");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEventMayArchiveTheRowBeforeDeferredTriggersRun(boolean isUnguarded) {
+    assumeTrue(server == Server.POSTGRES);
+    server.execute(
+        "CREATE FUNCTION bill() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO bills VALUES (OLD.v); RETURN NULL; END $$",
+        "CREATE CONSTRAINT TRIGGER bill AFTER DELETE ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION bill()");
+    Target target =
+        connect(
+            "{%s, events: {charge: 'DELETE FROM t WHERE id = :entity'}}"
+                .formatted(reading(isUnguarded)));
+
+    assertThat(verdicts(target, withPart("a", 1, 0, json("{'v':7}"), charge(1))))
+        .containsExactly(APPLIED);
+    assertThat(server.query("SELECT v FROM bills")).containsExactly("7");
+  }
+
+  @Test
+  void anUpdateWithOnlyEventsWaitsForItsRow() {
+    Target target =
+        connect(
+            "{%s, events: {charge: 'INSERT INTO bills SELECT v FROM t WHERE id = :entity'}}"
+                .formatted(reading(/* isUnguarded= */ false)));
+    offer(target, part("a", 1, 0, 9));
+    server.execute("DELETE FROM t");
+    Write bill =
+        withPart("a", 2, 1, "", charge(1)).toBuilder().setKind(Write.Kind.TOKEN_ONLY).build();
+
+    assertThat(verdicts(target, bill)).containsExactly(ROW_CHANGED);
+
+    server.execute("INSERT INTO t VALUES ('a', 8)");
+    assertThat(verdicts(target, bill)).containsExactly(APPLIED);
+    assertThat(server.query("SELECT v FROM bills")).containsExactly("8");
   }
 
   @Test

@@ -1,20 +1,19 @@
 package io.fencepost.targets.jdbc.delivery;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
-import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.NamedStatement;
 import io.fencepost.targets.jdbc.OwnReads;
-import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.values.Fields;
 import io.fencepost.targets.jdbc.values.PartDigest;
 import io.fencepost.targets.jdbc.values.RejectedValue;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,91 +23,118 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Arrivals {
   private static final String MET_NO_ROW =
-      "The UPDATE met no row, so the part was not written. Add the row and retry, or let the statement insert it. A row that a trigger skips does not count as met.";
+      "The UPDATE met no row, so the part was not written. Add the row and retry, or let the statement insert it. A row that a trigger of yours skips does not count as met.";
   private static final String NO_ROW =
       "After the write, the read statement gave no row, so the part was not written.";
   private static final String EARLIER_PART =
       "After the write, the read statement still gave the earlier part, so this one was not written.";
 
-  /** The hashes of the rows that are known to show their entities' last parts. */
-  private final Map<String, String> faithful = new HashMap<>();
+  private record Update(String entity, long token) {
+    Update(Write write) {
+      this(write.getEntity(), write.getToken());
+    }
+  }
 
-  /** What the reads have found wrong with each entity. */
-  private final Map<String, String> faults = new LinkedHashMap<>();
+  /**
+   * @param parts the digests of the parts that the row may have held
+   * @param row its hash, unless it was not read
+   */
+  private record Before(Supplier<List<String>> parts, @Nullable String row) {}
 
-  private final Map<String, Write> lastJudged = new HashMap<>();
+  private static final Before UNKNOWN = new Before(List::of, null);
+
+  /** What each entity's next write will be judged by. */
+  private final Map<String, Before> next = new HashMap<>();
+
+  private final Map<Update, Before> judged = new HashMap<>();
+  private final Map<Update, String> faults = new LinkedHashMap<>();
+  private final Map<Update, NamedStatement> missed = new HashMap<>();
   private final @Nullable OwnReads reads;
-  private boolean hasMetNoRow;
 
   public Arrivals(@Nullable OwnReads reads) {
     this.reads = reads;
   }
 
   /** Takes the count of an UPDATE that was to write a part. */
-  public void noteRowsMet(long rows) {
-    hasMetNoRow |= rows == 0;
+  public void noteRowsMet(Write write, NamedStatement statement, long rows) {
+    if (rows == 0) {
+      missed.put(new Update(write), statement);
+    }
+  }
+
+  public boolean hasMissed(Write write) {
+    return missed.containsKey(new Update(write));
+  }
+
+  public boolean hasMissedAny() {
+    return !missed.isEmpty();
+  }
+
+  /** The count was wrong, since the row is there and right already. */
+  public void excuse(Write write) {
+    missed.remove(new Update(write));
   }
 
   /** Takes the digests of the parts that the row may hold. */
   void noteBefore(String entity, List<String> parts, ByteString row) {
-    if (!row.isEmpty() && parts.stream().anyMatch(part -> shows(row, part))) {
-      faithful.put(entity, ReadBack.hashOf(row));
-    }
+    next.put(entity, new Before(() -> parts, ReadBack.hashOf(row)));
+  }
+
+  /** In place of {@link #noteBefore}, where the row is not read before its write. */
+  public void noteEarlierPart(String entity, String digest) {
+    next.putIfAbsent(entity, new Before(() -> List.of(digest), null));
   }
 
   /** Takes what {@code read} gives after the write. A second reading replaces the first. */
   public void judge(Write write, ByteString row) throws RejectedValue {
-    String entity = write.getEntity();
-    boolean isReadAgain = write.equals(lastJudged.put(entity, write));
-    boolean wasInOrder = isReadAgain && faults.remove(entity) == null;
-    String before = faithful.remove(entity);
-    if (write.getValue().isEmpty() || reads == null || !reads.seeksEntity()) {
+    ByteString part = write.getValue();
+    Update update = new Update(write);
+    boolean wasInOrder = judged.containsKey(update) && faults.remove(update) == null;
+    Before before = judged.computeIfAbsent(update, it -> next.getOrDefault(it.entity(), UNKNOWN));
+    next.put(
+        write.getEntity(),
+        new Before(Suppliers.memoize(() -> List.of(PartDigest.of(part))), ReadBack.hashOf(row)));
+    if (part.isEmpty() || reads == null || !reads.seeksEntity()) {
       return;
     }
     if (row.isEmpty()) {
-      if (needsRow(write.getValue())) {
-        faults.put(entity, NO_ROW);
+      boolean mayBeArchived = wasInOrder && write.getEventsCount() > 0;
+      if (!mayBeArchived && needsRow(reads, treeOf(part))) {
+        faults.put(update, NO_ROW);
       }
-    } else if (shows(row, PartDigest.of(write.getValue()))) {
-      faithful.put(entity, ReadBack.hashOf(row));
-    } else if (!wasInOrder
-        && ReadBack.hashOf(row).equals(before)
-        && differ(treeOf(write.getValue()), treeOf(row))) {
-      faults.put(entity, EARLIER_PART);
-      faithful.put(entity, ReadBack.hashOf(row)); // A second reading is compared with it too.
+      return;
+    }
+    NamedStatement statement = missed.get(update);
+    if (statement != null && givesAllTaken(statement, part, row)) {
+      excuse(write);
+    }
+    if (!wasInOrder
+        && isAsBefore(before, row)
+        && new EarlierPart(reads, before.parts().get()).standsIn(row, part)) {
+      faults.put(update, EARLIER_PART);
     }
   }
 
   /** It comes last, since a policy that hides rows or a rollback is no fault of the update. */
-  public void requireAll(Connection connection) throws SQLException {
-    Sql.afterQueued(
-        connection,
-        () -> {
-          if (hasMetNoRow) {
-            throw new RejectedValue(MET_NO_ROW);
-          }
-          if (!faults.isEmpty()) {
-            throw new RejectedValue(faults.values().iterator().next());
-          }
-        });
+  public void requireAll() throws RejectedValue {
+    if (hasMissedAny()) {
+      throw new RejectedValue(MET_NO_ROW);
+    }
+    if (!faults.isEmpty()) {
+      throw new RejectedValue(faults.values().iterator().next());
+    }
   }
 
-  private static boolean shows(ByteString row, String digest) {
-    return PartDigest.since(digest, row) == HeldRow.Since.UNCHANGED;
+  private static boolean isAsBefore(Before before, ByteString row) {
+    return before.row() == null
+        ? PartDigest.explain(before.parts().get(), row)
+        : before.row().equals(ReadBack.hashOf(row));
   }
 
-  /** Only a single value that both have counts, since a list may be sorted or thinned. */
-  private static boolean differ(JsonNode part, JsonNode row) {
-    if (part.isObject()) {
-      return part.propertyStream().anyMatch(it -> differ(it.getValue(), row.path(it.getKey())));
-    }
-    if (part.isNumber() && row.isNumber()) {
-      return part.decimalValue().compareTo(row.decimalValue()) != 0;
-    }
-    return part.isValueNode()
-        && !part.isNull()
-        && row.isValueNode()
-        && !part.asText().equals(row.asText());
+  /** Whether the row shows the part in every field that the statement takes from it. */
+  private static boolean givesAllTaken(NamedStatement statement, ByteString part, ByteString row) {
+    return OwnReads.matches(part, row)
+        && PartDigest.namesIn(row).containsAll(statement.fieldsAmong(PartDigest.namesIn(part)));
   }
 
   private static JsonNode treeOf(ByteString value) throws RejectedValue {
@@ -116,21 +142,10 @@ public final class Arrivals {
   }
 
   /** An empty list has no rows. The fields that the statement leaves out say nothing. */
-  private boolean needsRow(ByteString part) throws RejectedValue {
-    JsonNode whole = treeOf(part);
-    List<JsonNode> named =
-        whole
-            .propertyStream()
-            .filter(field -> reads != null && reads.names(field.getKey()))
-            .map(Map.Entry::getValue)
-            .toList();
-    boolean mayGiveAny = named.isEmpty() && (reads == null || !reads.listsItsFields());
-    return mayGiveAny ? hasContent(whole) : named.stream().anyMatch(Arrivals::hasContent);
-  }
-
-  private static boolean hasContent(JsonNode value) {
-    return value.isContainerNode()
-        ? value.valueStream().anyMatch(Arrivals::hasContent)
-        : !value.isNull();
+  private static boolean needsRow(OwnReads reads, JsonNode part) {
+    return reads.listsItsFields()
+        ? part.propertyStream()
+            .anyMatch(it -> reads.names(it.getKey()) && EarlierPart.hasContent(it.getValue()))
+        : EarlierPart.hasContent(part);
   }
 }

@@ -75,19 +75,34 @@ public final class ReadGuard {
     this.arrivals = arrivals;
     this.notes = notes;
     Map<String, Due> due = new LinkedHashMap<>();
+    Map<String, Write> needingRows = new LinkedHashMap<>();
     for (List<Write> chain : writes.stream().collect(groupingBy(Write::getEntity)).values()) {
       long held = tokens.of(chain.get(0).getEntity());
-      dueAmong(
-              chain.stream()
-                  .dropWhile(it -> it.getPrevious() != held && it.getKind() != Write.Kind.RESTORE)
-                  .toList())
-          .ifPresent(it -> due.put(it.write().getEntity(), it));
+      List<Write> following =
+          chain.stream()
+              .dropWhile(it -> it.getPrevious() != held && it.getKind() != Write.Kind.RESTORE)
+              .toList();
+      dueAmong(following).ifPresent(it -> due.put(it.write().getEntity(), it));
+      following.stream()
+          .takeWhile(it -> it.getKind() == Write.Kind.TOKEN_ONLY)
+          .filter(this::runsEventsOnRow)
+          .findFirst()
+          .ifPresent(it -> needingRows.put(it.getEntity(), it));
     }
     commitsBefore = due.isEmpty() ? Optional.empty() : reads.askForCommits(connection);
     reads.queue(
         connection,
         List.copyOf(due.keySet()),
         (entity, row) -> judge(requireNonNull(due.get(entity)), row));
+    reads.queue(
+        connection,
+        List.copyOf(needingRows.keySet()),
+        (entity, row) -> {
+          if (row.isEmpty()) {
+            long token = requireNonNull(needingRows.get(entity)).getToken();
+            refusals.put(entity, new Refusal(token, RowVerdict.LACKS_PART));
+          }
+        });
     Sql.flush(connection);
   }
 
@@ -97,7 +112,8 @@ public final class ReadGuard {
 
   public Optional<Answer> refusal(Write write, long heldToken) {
     return Optional.ofNullable(refusals.get(write.getEntity()))
-        .filter(it -> it.token() == write.getToken() && isGuarded(write))
+        .filter(
+            it -> it.token() == write.getToken() && (isGuarded(write) || runsEventsOnRow(write)))
         .map(it -> RowVerdict.refusal(it.why(), heldToken));
   }
 
@@ -185,6 +201,18 @@ public final class ReadGuard {
     return Optional.of(new Due(next, parts, readBack));
   }
 
+  /** Events pass a change of someone else's, but wait for a row that is gone. */
+  private boolean runsEventsOnRow(Write write) {
+    return write.getKind() == Write.Kind.TOKEN_ONLY
+        && write.getEventsCount() > 0
+        && !write.hasSeen()
+        && notes
+            .flatMap(it -> it.readBackOf(write.getEntity()))
+            .filter(it -> it.statement().equals(reads.hash()))
+            .filter(it -> !it.digest().equals(PartDigest.DELETED))
+            .isPresent();
+  }
+
   /** What is presumed is kept in the notes, since a later write will not say it again. */
   private Optional<ReadBack> readBackBefore(Write write) {
     Optional<ReadBack> presumed = ReadBack.presumedBefore(write);
@@ -243,7 +271,7 @@ public final class ReadGuard {
 
   /** The statement that gave those fields may have been another, which gave more. */
   private boolean wereRemoved(List<String> missing, ReadBack readBack, ByteString row) {
-    return switch (reads.scope(PartDigest.namesIn(row), missing)) {
+    return switch (reads.scope(List.of(), PartDigest.namesIn(row), missing)) {
       case WHOLE_VALUE -> true;
       case SOME_FIELDS -> false;
       case UNKNOWN -> readBack.isPresumed() && !missing.stream().allMatch(reads::subtracts);

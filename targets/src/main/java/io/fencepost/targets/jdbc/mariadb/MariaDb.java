@@ -268,7 +268,7 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     Step step =
         Step.of(sent, arguments)
             .asDepartments()
-            .counting(countsOnlyChanges(connection) ? any -> {} : met)
+            .counting(met)
             .failingAs(it -> withoutSplicedData(sql, it));
     if (Lean.of(connection).isOn()) {
       Sql.queue(connection, MariaDbWarnings.expectingNone(connection, step));
@@ -281,10 +281,9 @@ public record MariaDb(String url, boolean hostsAreEqual) implements Dialect {
     }
   }
 
-  /** If the URL says so, a row that is right already passes for one that is not there. */
-  private static boolean countsOnlyChanges(Connection connection) {
-    var driver = (org.mariadb.jdbc.Connection) Transactions.of(connection).session().connection();
-    return driver.getContext().getConf().useAffectedRows();
+  @Override
+  public boolean countsRowsMet() {
+    return !url.matches("(?is).*[?&]useAffectedRows(?!=(?:false|0)(?:&|$)).*");
   }
 
   /** A department's statement as it is sent. */

@@ -212,21 +212,35 @@ public record Postgres(String url, String code) implements Dialect {
   @Override
   public void run(Connection connection, String sql, List<JsonNode> arguments, Step.CountCheck met)
       throws SQLException {
-    PostgresNumbers statement =
-        ((PostgresSession) Transactions.of(connection).session())
-            .statements()
-            .computeIfAbsent(sql, it -> new PostgresNumbers(this, withoutRows(it)));
     PolicyDoubt doubt = PolicyDoubt.of(connection);
-    List<Untyped> parameters = new ArrayList<>();
-    for (JsonNode argument : arguments) {
-      parameters.add(new Untyped(requireStorable(Fields.text(argument))));
-    }
-    Step step = Step.of(statement.sqlFor(connection, arguments), parameters).asDepartments();
+    Step step = stepOf(connection, sql, arguments);
     Sql.queue(
         connection,
         step.sql().startsWith(COUNT)
             ? step.eachRow(count -> doubt.noteRowsMet(count.getLong(1)))
             : step.counting(doubt::noteRowsMet).counting(met));
+  }
+
+  @Override
+  public Optional<Redundancy> redundancy(Connection connection) throws SQLException {
+    return PostgresRedundancy.isInUse(connection)
+        ? Optional.of(
+            (sql, arguments) ->
+                PostgresRedundancy.explains(connection, stepOf(connection, sql, arguments)))
+        : Optional.empty();
+  }
+
+  private Step stepOf(Connection connection, String sql, List<JsonNode> arguments)
+      throws SQLException {
+    PostgresNumbers statement =
+        ((PostgresSession) Transactions.of(connection).session())
+            .statements()
+            .computeIfAbsent(sql, it -> new PostgresNumbers(this, withoutRows(it)));
+    List<Untyped> parameters = new ArrayList<>();
+    for (JsonNode argument : arguments) {
+      parameters.add(new Untyped(requireStorable(Fields.text(argument))));
+    }
+    return Step.of(statement.sqlFor(connection, arguments), parameters).asDepartments();
   }
 
   @Override

@@ -74,6 +74,15 @@ public final class PartDigest {
     }
   }
 
+  /** Whether the value is that very part, with nothing left out. */
+  public static boolean isOf(String digest, JsonNode value) {
+    try {
+      return ByteBuffer.wrap(Base64.getDecoder().decode(digest)).getLong() == hashOfWhole(value);
+    } catch (IllegalArgumentException | BufferUnderflowException ofNoValue) {
+      return false;
+    }
+  }
+
   /** Whether a value is as one of those parts, or each of its fields is as in one of them. */
   public static boolean explain(List<String> digests, ByteString held) {
     if (digests.stream().anyMatch(it -> since(it, held) == Since.UNCHANGED)) {

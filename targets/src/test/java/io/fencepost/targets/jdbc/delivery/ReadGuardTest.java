@@ -98,16 +98,13 @@ class ReadGuardTest extends OnEachServer {
   void anUpdateOfAChangedRowIsParkedAndOthersGoOn(String change) {
     Target target = giving(FIELDS, "");
     offer(target, put("a", 1, 0, "'phone':1"), put("b", 2, 0, "'phone':1"));
+    server.execute(CHANGE);
+    assertThat(verdicts(target, onlyEvents("a", 3, 1, charge(1)))).containsExactly(APPLIED);
     server.execute(change);
     List<String> before = allergies();
 
-    assertThat(
-            verdicts(
-                target,
-                onlyEvents("a", 3, 1, charge(1)),
-                put("b", 4, 2, "'phone':2"),
-                put("a", 5, 3, "'phone':2")))
-        .containsExactly(APPLIED, APPLIED, ROW_CHANGED);
+    assertThat(verdicts(target, put("b", 4, 2, "'phone':2"), put("a", 5, 3, "'phone':2")))
+        .containsExactly(APPLIED, ROW_CHANGED);
     assertThat(allergies()).isEqualTo(before);
 
     Write.Builder allowed = put("a", 5, 3, "'phone':2").toBuilder();
