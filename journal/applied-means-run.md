@@ -10,9 +10,9 @@ Without a `read`, nothing can notice a change from outside. That was the silent 
 A description that was stored without it holds its deliveries, and says what to add. Going on as before was rejected, since the overwritten value may be the only copy. Only deliveries are held, so marks, reads and the stamp go on.
 Exempting a plain `INSERT` was rejected too, since a trigger behind it may overwrite anything.
 
-With a `read`, the row after the write need not equal the part, because a statement may round, sort and leave out. So only two answers reject an update: no row for a part that has a value for the `read`, and the very row that showed the earlier part, if the new one has another value outside any list.
+With a `read`, the row after the write need not equal the part, because a statement may round, sort and leave out. So only two answers reject an update: no row for a part that has a value for the `read`, and an unchanged row that [spells the earlier part](bugs/SD2-passed-over-allergy-leaves-the-queue.md) where the new one has something else.
 An empty list has no rows, so it needs none. A statement that rounds a change away altogether is rejected, as a mapped column is.
-Without the guard, an `UPDATE` must meet a row. No other kind is judged by its count, since `ON CONFLICT DO NOTHING` and `INSERT ... WHERE` are meant to pass some over. Under MariaDB's `useAffectedRows=true` the count says nothing, and is not used.
+Without the guard, an `UPDATE` must meet a row. No other kind is judged by its count, since `ON CONFLICT DO NOTHING` and `INSERT ... WHERE` are meant to pass some over. Under MariaDB's `useAffectedRows=true` the count says nothing, so such a statement is refused.
 
 ## Handlers that take any error
 

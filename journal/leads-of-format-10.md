@@ -4,12 +4,6 @@ These come from reading, or were seen once. None has a case yet. Those that coul
 
 ## Delivery
 
-- `OwnReads.listsItsFields` matches only a prefix, so a `read` that joins a built object to a column counts as listing its fields. A part that wrote no row may then pass.
-- `Arrivals` keeps one fault for each entity. Reading its last write again may erase an earlier write's fault in the same transaction.
-- An unguarded `WITH ... UPDATE` that meets no row is called applied, and so is any `UPDATE` under MariaDB's `useAffectedRows`.
-- An update with only events, behind own statements, does not demand its row.
-- A `read` that is a `CALL` is not watched for a swallowing handler.
-- An unguarded `read` runs again after deferred triggers. If an event has archived the row, a valid update may be parked.
 - An event that changes what `read` gives holds the entity's waits.
 - A restored cluster may bring back an earlier generation of the tokens' copies, whose stale digits would park valid events. With nine million entities those copies take about three levels of slots.
 

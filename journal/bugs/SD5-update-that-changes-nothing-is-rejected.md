@@ -6,6 +6,8 @@
 
 **Cause.** The fix of QK13 takes a count of 0 for a missing row, and PostgreSQL does not count a row that a trigger skips.
 
-**It is open.** Where there is a `read`, that should decide in place of the count. The message now names a trigger as a possible cause. The fix of QK13 stays, since it turns a silent loss into a parked update.
+**Fix.** A `read` that shows every field which the statement takes outweighs the count. Without one, the `UPDATE` is run again under `EXPLAIN ANALYZE`, and taken back. It has met its row if the server's own trigger was the last to fire. Excusing every count on a table with that trigger was rejected, since a missing row and a trigger that refuses in silence give 0 too.
 
-**Test.** The case SD5 is expected to fail.
+**Cost.** Nothing until some count is 0. From then on, a node asks in each transaction whether PostgreSQL has that trigger, and if so each unguarded `UPDATE` takes a round trip of its own. That was not measured.
+
+**Test.** `ArrivalsTest`, and the case SD5.
