@@ -15,6 +15,7 @@ import static io.fencepost.targets.jdbc.Charts.DIAGNOSES;
 import static io.fencepost.targets.jdbc.Charts.ENCOUNTERS;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
@@ -450,6 +451,25 @@ class ChildRowsTest extends OnEachServer {
       assertThat(problemsOf(wrong).toString())
           .containsOnlyOnce("must hold the entity")
           .contains("/" + table);
+    }
+  }
+
+  @Test
+  void childrenAreNotLookedForUnderAKeyOfAnotherKind() {
+    for (List<String> types : List.of(List.of("varchar(9)", "int"), List.of("int", "varchar(9)"))) {
+      server.empty();
+      server.execute(
+          "CREATE TABLE wards (id %s PRIMARY KEY, name text)".formatted(types.get(0)),
+          "CREATE TABLE beds (ward %s, bed int, PRIMARY KEY (ward, bed))".formatted(types.get(1)),
+          "INSERT INTO wards VALUES ('042', 'East')",
+          "INSERT INTO beds VALUES ('042', 1)");
+      Target mixed =
+          connect(
+              "{columns: {table: wards, key_column: id, fields: {name: name}, children: {beds: {table: beds, parent_column: ward, key_column: bed}}}}");
+
+      assertThat(problemsOf(mixed)).contains("only one holds numbers");
+      assertThatThrownBy(() -> mixed.read(List.of("42", "042"), true).join())
+          .hasMessageContaining("only one holds numbers");
     }
   }
 

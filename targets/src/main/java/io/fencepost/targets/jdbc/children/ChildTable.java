@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.fencepost.protocol.MappedList;
+import io.fencepost.targets.jdbc.KeyColumn;
 import io.fencepost.targets.jdbc.Lean;
 import io.fencepost.targets.jdbc.ReadBudget;
 import io.fencepost.targets.jdbc.TableSql;
@@ -163,6 +164,17 @@ final class ChildTable {
     this.parentTable = parentTable;
     this.sql = sql;
     list = new ChildList(mapped, sql.byParent().columns());
+    // MariaDB joins 42 to '042' and to '42', and no index finds a number under all its spellings.
+    if (isNumeric(parentTable) != isNumeric(sql.byParent())) {
+      throw Column.refusal(
+          mapped.nameOf(mapped.mapping().getParentColumn()),
+          "of it and the parent's key_column, only one holds numbers, so rows could be missed. Give both the same type.");
+    }
+  }
+
+  private static boolean isNumeric(TableSql table) {
+    KeyColumn.Kind kind = table.key().kind();
+    return kind == KeyColumn.Kind.INTEGER || kind == KeyColumn.Kind.UNSIGNED;
   }
 
   String name() {

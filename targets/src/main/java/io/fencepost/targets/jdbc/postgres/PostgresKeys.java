@@ -83,6 +83,15 @@ final class PostgresKeys implements KeyCatalogue {
             AND namesake.connamespace = k.connamespace AND NOT namesake.condeferrable)
         THEN format('%s.%I', k.connamespace::regnamespace, k.conname) ELSE '' END""";
 
+  /** Those that choose a partition, and so move a row under a key that only it has. */
+  private static final String CHOOSING =
+      """
+      ARRAY(WITH RECURSIVE up(id) AS (SELECT inhparent FROM pg_inherits WHERE inhrelid = %s
+          UNION SELECT inhparent FROM pg_inherits JOIN up ON inhrelid = id)
+        SELECT lower(attname) FROM up JOIN pg_partitioned_table ON partrelid = id
+          JOIN pg_attribute ON attrelid = id AND (attnum = ANY (partattrs::int2[])
+            OR partexprs::text ~ (':varattno ' || attnum || ' ')))""";
+
   /**
    * With those that a partition or a child table has of its own. A key's columns are only those in
    * which two rows must be equal to conflict.
@@ -102,16 +111,20 @@ final class PostgresKeys implements KeyCatalogue {
           WHERE attrelid = indrelid AND attnum = ANY (equals)
             AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ '^(nextval|\\w*uuid\\w*)[(]')),
         ARRAY(SELECT lower(attname) FROM pg_attribute WHERE attrelid = indrelid AND (attnum = ANY (places)
-          OR terms ~ (':varattno (0|' || attnum || ') ') OR counts_nulls AND attname = 'ctid'))
+          OR terms ~ (':varattno (0|' || attnum || ') ') OR counts_nulls AND attname = 'ctid')) || %s
       FROM indexes JOIN pg_class ON pg_class.oid = indexrelid
         LEFT JOIN pg_constraint k ON conindid = indexrelid AND contype <> 'f'
       WHERE NOT relispartition OR indrelid = ?::int8::oid ORDER BY 1"""
-          .formatted(TREE, COLUMNS.formatted("indrelid", "equals"), DEFERRABLE);
+          .formatted(
+              TREE,
+              COLUMNS.formatted("indrelid", "equals"),
+              DEFERRABLE,
+              CHOOSING.formatted("indrelid"));
 
   private static final String FOREIGN =
       """
       %s SELECT conname, %s, %s, %s, cn.nspname, c.relname, pn.nspname, p.relname,
-        confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r') FROM pg_constraint k
+        confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r'), %s FROM pg_constraint k
         JOIN pg_class c ON c.oid = %s JOIN pg_namespace cn ON cn.oid = c.relnamespace
         JOIN pg_class p ON p.oid = %s JOIN pg_namespace pn ON pn.oid = p.relnamespace
       WHERE contype = 'f' AND conparentid = 0 AND (conrelid IN (TABLE tree) OR confrelid IN (TABLE tree)) ORDER BY 1"""
@@ -120,6 +133,9 @@ final class PostgresKeys implements KeyCatalogue {
               PAIRED_COLUMNS.formatted("conrelid", "conkey"),
               DEFERRABLE,
               PAIRED_COLUMNS.formatted("confrelid", "confkey"),
+              PAIRED_COLUMNS.formatted("conrelid", "conkey")
+                  + " || "
+                  + CHOOSING.formatted("conrelid"),
               ROOT.formatted("conrelid"),
               ROOT.formatted("confrelid"));
 
@@ -221,7 +237,7 @@ final class PostgresKeys implements KeyCatalogue {
                     List.of(),
                     row.getBoolean(9),
                     row.getString(3),
-                    listAt(row, 2))));
+                    listAt(row, 10))));
     return keys;
   }
 

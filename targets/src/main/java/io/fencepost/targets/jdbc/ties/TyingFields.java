@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -14,6 +16,7 @@ import io.fencepost.protocol.JdbcOptions;
 import io.fencepost.protocol.MappedColumns;
 import io.fencepost.protocol.MappedList;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.RowChanges;
 import io.fencepost.targets.jdbc.WriteStrategy;
 import io.fencepost.targets.jdbc.values.Fields;
@@ -47,6 +50,11 @@ public record TyingFields(
     boolean areInRows,
     List<MappedList> lists) {
   private static final int ROWS_AT_ONCE = 256;
+
+  /**
+   * @param keeps whether a part has the tying fields that its entity has at that token
+   */
+  private record Standing(long token, Predicate<ByteString> keeps) {}
 
   /**
    * Empty if one of the columns gets its value from elsewhere, as a generated one does, and the
@@ -148,30 +156,54 @@ public record TyingFields(
                 && (anyRowTies && !rows.hasRow(write.getEntity()) || !keepsFields.test(write));
   }
 
-  /** The places of the untied updates in the batch. It reads their rows, and locks none. */
+  /**
+   * The places of the untied updates in the batch. The digests beside the tokens tell, as they do
+   * within a transaction. Only an entity that has none has its row read.
+   */
   public BitSet untiedAmong(List<Write> batch, WriteStrategy strategy, Connection connection)
       throws SQLException {
-    Map<String, HeldRow> rows = new HashMap<>();
-    List<String> entities = batch.stream().map(Write::getEntity).distinct().toList();
-    for (List<String> some : Lists.partition(entities, ROWS_AT_ONCE)) {
+    Map<String, Standing> standings = new HashMap<>();
+    List<String> entities = batch.stream().map(Write::getEntity).distinct().sorted().toList();
+    Foresight.Notes notes = strategy.notesOn(this).orElse(null);
+    if (notes != null) {
       strategy
-          .read(connection, some, /* withValues= */ areInRows)
-          .forEach(row -> rows.put(row.getEntity(), row));
+          .fence()
+          .entries(connection, entities, Detail.APPLIED, /* locking= */ false)
+          .get()
+          .forEach(
+              (entity, noted) ->
+                  notes
+                      .keeping(entity, noted)
+                      .ifPresent(it -> standings.put(entity, new Standing(noted.token(), it))));
+    }
+    // Such a write may replace what someone else has put into the row.
+    batch.stream()
+        .filter(it -> it.hasSeen() || it.getDecision() || it.getRepair())
+        .forEach(it -> standings.remove(it.getEntity()));
+    List<String> unnoted = entities.stream().filter(it -> !standings.containsKey(it)).toList();
+    for (List<String> some : Lists.partition(unnoted, ROWS_AT_ONCE)) {
+      for (HeldRow row : strategy.read(connection, some, /* withValues= */ areInRows)) {
+        standings.put(
+            row.getEntity(),
+            new Standing(row.getToken(), part -> agree(part, row.getValue(), strategy)));
+      }
     }
     BitSet untied = new BitSet();
     for (int place = 0; place < batch.size(); place++) {
       Write write = batch.get(place);
-      HeldRow row = requireNonNull(rows.get(write.getEntity()));
-      if (write.getToken() <= row.getToken()) {
+      Standing before = requireNonNull(standings.get(write.getEntity()));
+      if (write.getToken() <= before.token()) {
         untied.set(place);
-      } else if (write.getPrevious() == row.getToken()) {
+      } else if (write.getPrevious() == before.token()) {
         boolean keepsValue = write.getKind() == Write.Kind.TOKEN_ONLY;
-        ByteString after = keepsValue ? row.getValue() : write.getValue();
         untied.set(
             place,
-            !tiesWhateverTheRow(write) && (keepsValue || agree(after, row.getValue(), strategy)));
-        rows.put(
-            row.getEntity(), row.toBuilder().setToken(write.getToken()).setValue(after).build());
+            !tiesWhateverTheRow(write) && (keepsValue || before.keeps().test(write.getValue())));
+        Predicate<ByteString> keeps =
+            keepsValue || untied.get(place)
+                ? before.keeps()
+                : part -> agree(part, write.getValue(), strategy);
+        standings.put(write.getEntity(), new Standing(write.getToken(), keeps));
       }
     }
     return untied;
@@ -181,10 +213,38 @@ public record TyingFields(
     JsonNode whole = Fields.parse(part.toStringUtf8());
     List<JsonNode> values = new ArrayList<>();
     for (JsonPointer field : fields) {
+      whole = unfolded(whole, field);
       Optional<MappedList> list = listOf(field);
       values.add(list.isPresent() ? list.get().at(whole, field) : Fields.at(whole, field));
     }
     return values;
+  }
+
+  /**
+   * A column of text gives its JSON back as a string, and a part may hold it so too.
+   *
+   * @throws RejectedValue if a string on the way to the field is no JSON
+   */
+  private static JsonNode unfolded(JsonNode value, JsonPointer field) throws RejectedValue {
+    if (field.matches()) {
+      return value;
+    }
+    JsonNode tree = value.isTextual() ? Fields.parse(value.asText()) : value;
+    boolean isEach = field.getMatchingProperty().equals("*");
+    if (tree instanceof ObjectNode object) {
+      for (Map.Entry<String, JsonNode> each : object.properties()) {
+        if (isEach || each.getKey().equals(field.getMatchingProperty())) {
+          each.setValue(unfolded(each.getValue(), field.tail()));
+        }
+      }
+    } else if (tree instanceof ArrayNode array) {
+      for (int i = 0; i < array.size(); i++) {
+        if (isEach || i == field.getMatchingIndex()) {
+          array.set(i, unfolded(array.get(i), field.tail()));
+        }
+      }
+    }
+    return tree;
   }
 
   private Optional<MappedList> listOf(JsonPointer field) {

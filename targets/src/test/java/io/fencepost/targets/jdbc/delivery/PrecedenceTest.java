@@ -5,6 +5,7 @@ import static io.fencepost.protocol.Answer.Verdict.FAILED;
 import static io.fencepost.protocol.Answer.Verdict.STALE;
 import static io.fencepost.protocol.Answer.Verdict.VERDICT_UNSPECIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Answer;
@@ -137,6 +138,72 @@ class PrecedenceTest extends OnEachServer {
   }
 
   @Test
+  void theSameHoldsBehindOwnStatementsAndBesideALockThatStopsReaders() throws SQLException {
+    String write =
+        "INSERT INTO stays VALUES (:entity, :value.bed, :value.pulse) "
+            + server.either(
+                "ON CONFLICT (id) DO UPDATE SET bed = excluded.bed, pulse = excluded.pulse",
+                "ON DUPLICATE KEY UPDATE bed = VALUES(bed), pulse = VALUES(pulse)");
+    for (String options :
+        List.of(
+            "{tying_fields: [bed], statements: {write: '%s'}}".formatted(write),
+            "{events: {look: 'SELECT 1 FROM stays'}, " + DECLARED.substring(1))) {
+      server.empty();
+      makeTable();
+      tokens.clear();
+      Target target = connect(options);
+      offer(target, move("x", 1), move("y", 2), move("z", 3));
+
+      try (Connection clerk = lock("z")) {
+        assertThat(verdicts(target, outOfTurn(move("x", 1)), move("y", null), move("z", 4)))
+            .as(options)
+            .containsExactly(APPLIED, VERDICT_UNSPECIFIED, VERDICT_UNSPECIFIED);
+        clerk.rollback();
+      }
+    }
+  }
+
+  @Test
+  void aTyingFieldIsFoundWithinAColumnOfText() {
+    server.execute("CREATE TABLE rota (id varchar(9) PRIMARY KEY, duty text)");
+    addTrigger("rota", "DELETE FROM stays WHERE id = NEW.id");
+    Target target =
+        connect(
+            "{tying_fields: ['/duty/ward'], columns: {table: rota, key_column: id, fields: {duty: duty}}}");
+    String onA = "{'duty':{'ward':'A'}}";
+    offer(target, put("x", onA), put("y", onA), put("z", onA));
+
+    assertThat(
+            verdicts(
+                target,
+                outOfTurn(put("x", "{'duty':{'ward':'A','phone':1}}")),
+                put("y", "{'duty':{'ward':null}}"),
+                put("z", "{'duty':{'ward':'B'}}")))
+        .containsExactly(APPLIED, VERDICT_UNSPECIFIED, VERDICT_UNSPECIFIED);
+  }
+
+  @Test
+  void aColumnThatChoosesAPartitionWithAKeyOfItsOwnTies() {
+    assumeTrue(server == Server.POSTGRES);
+    for (String choice : List.of("pulse", "(pulse + 0)")) {
+      server.empty();
+      tokens.clear();
+      server.execute(
+          "CREATE TABLE stays (id varchar(9), bed int, pulse int) PARTITION BY RANGE (%s)"
+              .formatted(choice),
+          "CREATE TABLE low PARTITION OF stays FOR VALUES FROM (MINVALUE) TO (0)",
+          "CREATE TABLE high PARTITION OF stays DEFAULT",
+          "ALTER TABLE low ADD UNIQUE (bed)");
+      Target target = connect(MAPPED);
+      assertThat(verdicts(target, move("x", 1))).containsExactly(APPLIED);
+
+      assertThat(verdicts(target, outOfTurn(move("x", 1))))
+          .as(choice)
+          .containsExactly(VERDICT_UNSPECIFIED);
+    }
+  }
+
+  @Test
   void aColumnThatAKeySeesIndirectlyTiesToo() {
     List<List<String>> schemas =
         server.either(
@@ -209,11 +276,14 @@ class PrecedenceTest extends OnEachServer {
   }
 
   private Write move(String patient, @Nullable Integer bed) {
+    return put(patient, "{'bed': %s, 'pulse': %s}".formatted(bed, lastToken + 1));
+  }
+
+  private Write put(String patient, String part) {
     Long previous = tokens.put(patient, ++lastToken);
     return Write.newBuilder()
         .setEntity(patient)
-        .setValue(
-            ByteString.copyFromUtf8(json("{'bed': %s, 'pulse': %s}".formatted(bed, lastToken))))
+        .setValue(ByteString.copyFromUtf8(json(part)))
         .setPrevious(previous == null ? 0 : previous)
         .setToken(lastToken)
         .setCommittedUs(lastToken)
