@@ -725,7 +725,10 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [QA1. Idle weeks filled the heap with the log's index](QA1-index-of-the-log-fills-the-heap.md)
 - [QA2. A long stall slowed later elections](QA2-long-stall-slows-later-elections.md)
 - [QA3. A power cut under overload waits for an operator](QA3-overload-makes-a-power-cut-wait-for-an-operator.md)
+- [QB1. A locked pulse held up moves behind own statements](QB1-locked-pulse-holds-a-procedures-moves.md)
 - [QB10. A shared statement mixed up the settings of triggers](QB10-shared-statement-mixes-triggers-settings.md)
+- [QB2. A locked pulse held up moves on MariaDB](QB2-locked-pulse-holds-mariadbs-moves.md)
+- [QB3. A tying field in a text column was missed](QB3-tying-field-in-a-text-column-is-missed.md)
 - [QB5. A trigger got another patient's number](QB5-after-trigger-gets-another-patients-number.md)
 - [QB6. A default got another patient's number](QB6-default-gets-another-patients-number.md)
 - [QB8. A deletion's event ran without its row](QB8-deletions-event-runs-without-its-row.md)
@@ -748,6 +751,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [QG4. A later part hid a swallowed deadlock](QG4-later-part-hides-a-swallowed-deadlock.md)
 - [QG5. A deadlock that took no time stayed hidden](QG5-immediate-deadlock-stays-hidden.md)
 - [QG6. A conflict of snapshots showed a sound database as down](QG6-snapshot-conflict-shows-a-sound-database-as-down.md)
+- [QG7. A move between partitions passed for untied](QG7-move-between-partitions-passes-for-untied.md)
 - [QK1. A resync lost charges that were still kept](QK1-resync-loses-charges-that-are-still-kept.md)
 - [QK10. A restored cluster could not heal a fail-over](QK10-restored-cluster-cannot-heal-a-fail-over.md)
 - [QK11. A queued deletion's event ran on a stale row](QK11-queued-deletions-event-runs-on-a-stale-row.md)

@@ -6,6 +6,8 @@
 
 **Cause.** `ChildTable` finds a child's parent by asking for the child's spelling, and drops the row if there is none. Nothing compares the kinds of the two columns.
 
-**It is open.** The nodes should refuse a `parent_column` of another kind than the `key_column`, and call a parent unfit whose read returns a child of nobody. No fix has been tried yet.
+**Fix.** A `parent_column` is refused unless it and the `key_column` both hold numbers, or neither does. Following MariaDB's join was rejected: no index finds a number under all its spellings, and the parents `42` and `042` would share their children.
 
-**Test.** The case SB5 is expected to fail.
+**Cost.** Such a mapping is refused even where no key is padded. So the case's control, which had such tables, now gives both the same type.
+
+**Test.** `ChildRowsTest`, and the case SB5.
