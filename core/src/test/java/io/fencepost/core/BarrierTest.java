@@ -8,6 +8,7 @@ import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.Rewind;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** However a database with ties goes back in time, no tied update passes one that it has lost. */
 class BarrierTest {
   private static final int SEEDS = Integer.getInteger("seeds", 24);
+
+  private static final long RESYNC = 7;
 
   private Wards wards = new Wards(1, 3, 0);
   private long rewinds;
@@ -76,7 +79,8 @@ class BarrierTest {
     wards.move("second", BED + 1);
     wards.world.pass(5_000);
 
-    wards.control(QueueControl.newBuilder().setResynced(true));
+    beginResync();
+    endResync();
     wards.world.pass(5_000);
 
     assertThat(wards.table.placeOf("second")).isEqualTo(BED + 1);
@@ -84,7 +88,7 @@ class BarrierTest {
   }
 
   @Test
-  void anIncompleteRewindDeliversWhatItHasFoundInOrder() {
+  void whatAnIncompleteRewindHasFoundArrivesInOrderAfterTheResync() {
     wards.move("before", BED + 9);
     wards.awaitAllDelivered(5_000);
     Runnable restore = wards.table.copy();
@@ -100,10 +104,132 @@ class BarrierTest {
 
     rewind();
     wards.world.pass(5_000);
+    assertInOrder();
+    beginResync();
+    endResync();
+    wards.world.pass(5_000);
 
     assertThat(reports()).anyMatch(QueueReport::hasAlarm);
     wards.moves.remove("forgotten");
     assertThat(wards.table.moves).isEqualTo(wards.moves);
+  }
+
+  /** The first patient lacks an update that is no longer kept, and then takes a bed. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noMovePassesOneThatAnIncompleteRewindHasLeftBehindAGap(int seed) {
+    wards = new Wards(seed, 1 + seed % 4, 0);
+    deliver("before", BED + 9);
+    Runnable restore = wards.table.copy();
+    deliver("first", NOWHERE);
+    wards.world.kept.expireAll();
+    wards.control(QueueControl.newBuilder().setPaused(seed % 2 == 0));
+    wards.world.pass(200);
+    restore.run();
+    wards.move("first", BED + 1);
+    wards.move("second", BED + 2);
+    wards.world.pass(wards.world.random.nextInt(4_000));
+
+    for (int i = 0; i <= seed % 3; i++) {
+      rewind();
+    }
+    wards.control(QueueControl.newBuilder().setPaused(false));
+    wards.world.pass(5_000);
+
+    assertInOrder();
+  }
+
+  @Test
+  void aResyncInAPauseFreesTiedUpdatesThoughItLeavesAWitness() {
+    deliver("before", BED + 9);
+    Runnable restore = wards.table.copy();
+    deliver("left", NOWHERE);
+    wards.control(QueueControl.newBuilder().setPaused(true));
+    wards.world.pass(200);
+    restore.run();
+
+    beginResync();
+    assertThat(isUndisturbed()).isTrue();
+    endResync();
+    wards.control(QueueControl.newBuilder().setPaused(false));
+    wards.move("second", BED + 1);
+    wards.world.pass(8_000);
+
+    assertThat(wards.table.placeOf("second")).isEqualTo(BED + 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aResyncAnswersForNoLossThatCameAfterItsBeginning(int seed) {
+    wards = new Wards(seed, 1 + seed % 4, 0);
+    deliver("before", BED + 9);
+    Runnable restore = wards.table.copy();
+    deliver("first", BED + 1);
+    beginResync();
+    wards.world.splitSomewhere();
+    wards.world.electSomewhere();
+    wards.world.pass(1_000);
+    assertThat(isUndisturbed()).isTrue();
+
+    restore.run();
+    wards.move("second", BED + 2);
+    wards.world.pass(wards.world.random.nextInt(4_000));
+    if (seed % 2 == 0) {
+      assertThat(isUndisturbed()).isFalse();
+    }
+    endResync();
+    wards.world.pass(5_000);
+
+    assertInOrder();
+    rewind();
+    wards.awaitAllDelivered(20_000);
+    assertInOrder();
+  }
+
+  @Test
+  void whatAResyncHasLeftDoesNotComeAfterLaterMoves() {
+    loseAStay();
+    beginResync();
+    endResync();
+    wards.move("second", BED + 2);
+    wards.world.pass(5_000);
+
+    rewind();
+    rewind();
+    wards.move("third", BED + 3);
+    wards.world.pass(5_000);
+
+    assertThat(wards.table.moves).containsExactly("before", "second", "third");
+  }
+
+  private void deliver(String patient, String place) {
+    wards.move(patient, place);
+    wards.awaitAllDelivered(10_000);
+    wards.world.pass(500);
+  }
+
+  private void beginResync() {
+    for (Shard leader : wards.world.leaders()) {
+      long hash = leader.range().getFrom();
+      await(leader.expectations().orElseThrow().beginResync(Wards.DATABASE, hash, RESYNC));
+    }
+  }
+
+  private boolean isUndisturbed() {
+    return wards.world.leaders().stream()
+        .allMatch(
+            it -> await(it.expectations().orElseThrow().isUndisturbed(Wards.DATABASE, RESYNC)));
+  }
+
+  private void endResync() {
+    wards.control(QueueControl.newBuilder().setResyncEnds(RESYNC));
+    wards.world.pass(200);
+  }
+
+  private <T> T await(CompletableFuture<T> answer) {
+    wards.passUntil(5_000, answer::isDone);
+    assertThat(answer).isDone();
+    return answer.join();
   }
 
   private void loseAStay() {

@@ -169,7 +169,7 @@ public final class DatabaseRewindCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     System.out.printf(
-        "It lacks more, or may lack more, than could be queued again. `fencepost database resync %s --data-went-back` restores the state and lists the rest as lost.%n",
+        "It lacks more, or may lack more, than could be queued again. `fencepost database resync %s --data-went-back` restores the state and lists the rest as lost. Tied updates wait for that.%n",
         name);
     return INCOMPLETE;
   }

@@ -47,6 +47,7 @@ public final class Sweep implements AutoCloseable {
   private final RateLimiter rate;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final AtomicLong rowsListed = new AtomicLong();
+  private volatile boolean wentBackAgain;
   private volatile Consumer<String> rowsTroubled = why -> {};
 
   /**
@@ -56,6 +57,28 @@ public final class Sweep implements AutoCloseable {
     this.calls = calls;
     this.database = database;
     rate = RateLimiter.create(mostPerSecond == 0 ? Double.MAX_VALUE : mostPerSecond);
+  }
+
+  /** Has every shard note what the database has lost so far, which is that resync's to repair. */
+  void beginResync(long resync) throws InterruptedException {
+    CompareRequest.Builder request =
+        CompareRequest.newBuilder()
+            .setDatabase(database)
+            .setUntilHash(KeyHash.SPACE)
+            .setRestore(true)
+            .setResync(resync)
+            .setBeginsResync(true);
+    while (request.getFrom().getHash() < KeyHash.SPACE) {
+      long hash = request.getFrom().getHash();
+      ComparedPage page =
+          calls.persist(() -> calls.inTurnAt(hash, it -> it.compare(request.build())), why -> {});
+      request.setFrom(page.getNext());
+    }
+  }
+
+  /** Whether a resync has stopped short, because the database has lost more since it began. */
+  boolean wentBackAgain() {
+    return wentBackAgain;
   }
 
   /** Takes a request that says only what to restore. */
@@ -167,6 +190,10 @@ public final class Sweep implements AutoCloseable {
                 size.shrink();
                 bar.waitingFor(why);
               });
+      if (page.getWentBackAgain()) {
+        wentBackAgain = true;
+        break;
+      }
       size.grow();
       tally.add(page);
       bar.advance((double) (page.getNext().getHash() - hash) / KeyHash.SPACE, page.getRecords());

@@ -8,6 +8,7 @@ import io.fencepost.protocol.ComparedEntity.Standing;
 import io.fencepost.protocol.ParkedChain.Reason;
 import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.RestoreAlarm;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -23,6 +24,7 @@ final class Verification {
   private static final int DIFFERS = 3;
   private static final int HELD_BACK = 4;
   private static final int LOST = 5;
+  private static final SecureRandom IDS = new SecureRandom();
   private static final QueueControl RETRY_PARKED =
       QueueControl.newBuilder().setRetryParked(true).build();
 
@@ -67,6 +69,8 @@ final class Verification {
       if (hasNoWord) {
         requireNoneUndecided(calls.queue(name));
       }
+      long id = IDS.nextLong(1, Long.MAX_VALUE);
+      sweep.beginResync(id);
       if (choices.getOnlyFenceLost()) {
         calls.control(name, QueueControl.newBuilder().setFenceWentBack(true).build());
       } else {
@@ -77,14 +81,20 @@ final class Verification {
       }
       Tally restoring =
           new Tally(mostExamples, it -> it.getResuming() && it.getStanding() == Standing.RESTORED);
-      sweep.records(choices.setRestore(true).build(), restoring);
+      sweep.records(choices.setRestore(true).setResync(id).build(), restoring);
+      if (sweep.wentBackAgain()) {
+        System.err.printf(
+            "%s has lost more since this resync began, so it has stopped restoring. Rewind it, and then resync it again.%n",
+            name);
+        return verify(calls, sweep, restoring, withMessages);
+      }
       if (dataWentBack) {
         calls.control(name, QueueControl.newBuilder().setDataWentBack(true).build());
       } else if (hasNoWord) {
         doubtRepeats(calls); // The sweep itself may have raised the alarm.
       }
-      calls.control(name, QueueControl.newBuilder().setResynced(true).build());
-      retryParked(calls);
+      retryParked(calls); // First, or later tied updates could pass the parked ones.
+      calls.control(name, QueueControl.newBuilder().setResyncEnds(id).build());
       awaitCouriers(calls, restoring);
       return verify(calls, sweep, restoring, withMessages);
     }

@@ -3,6 +3,7 @@ package io.fencepost.core.compare;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.base.Failures;
 import io.fencepost.core.courier.Courier;
+import io.fencepost.core.courier.ProgressLog;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.state.ApplyQueue;
 import io.fencepost.core.state.GivenUp;
@@ -21,6 +22,7 @@ import io.fencepost.protocol.ListLossesRequest;
 import io.fencepost.protocol.LossPage;
 import io.fencepost.protocol.ParkedChain;
 import io.fencepost.protocol.ParkedPage;
+import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.RecordCursor;
 import io.fencepost.protocol.StoredPart;
 import io.fencepost.protocol.StoredRecord;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -86,6 +89,7 @@ public final class Expectations {
 
   private final ShardState state;
   private final Ports ports;
+  private final ProgressLog log;
   private final long term;
   private final LongConsumer raiseTokens;
   private final Function<ApplyQueue, Courier> couriers;
@@ -95,6 +99,7 @@ public final class Expectations {
   public Expectations(
       ShardState state,
       Ports ports,
+      ProgressLog log,
       long term,
       Function<ApplyQueue, Courier> couriers,
       LongConsumer raiseTokens) {
@@ -102,6 +107,7 @@ public final class Expectations {
     this.couriers = couriers;
     this.state = state;
     this.ports = ports;
+    this.log = log;
     this.term = term;
   }
 
@@ -186,6 +192,30 @@ public final class Expectations {
     return answer;
   }
 
+  /**
+   * Whatever the database has lost by now is that resync's to repair.
+   *
+   * @return where the shard's keys end
+   */
+  public CompletableFuture<Long> beginResync(String database, long hash, long resync) {
+    ApplyQueue queue = queue(database);
+    requireOwned(hash);
+    QueueControl begins =
+        QueueControl.newBuilder().setDatabase(database).setResyncBegins(resync).build();
+    CompletableFuture<Long> answer = promise();
+    afterWitnesses(
+        queue, answer, () -> log.add(begins, () -> fulfil(answer, state.range().getUntil())));
+    return answer;
+  }
+
+  /** Whether the database has lost nothing more since that resync began, up to this call. */
+  public CompletableFuture<Boolean> isUndisturbed(String database, long resync) {
+    ApplyQueue queue = queue(database);
+    CompletableFuture<Boolean> answer = promise();
+    afterWitnesses(queue, answer, () -> fulfil(answer, queue.witnesses().isUndisturbed(resync)));
+    return answer;
+  }
+
   /** The page, or its beginning, with what waits behind each of its chains. */
   public CompletableFuture<ParkedPage> withStakes(String database, ParkedPage page) {
     ApplyQueue queue = queue(database);
@@ -233,6 +263,23 @@ public final class Expectations {
 
   public void end() {
     List.copyOf(unanswered).forEach(it -> it.completeExceptionally(Unanswerable.notLeader()));
+  }
+
+  private void afterWitnesses(ApplyQueue queue, CompletableFuture<?> answer, Runnable then) {
+    Consumer<String> refuse =
+        why -> {
+          unanswered.remove(answer);
+          answer.completeExceptionally(new Unanswerable(why));
+        };
+    if (queue.rewinds().isUnderWay()) {
+      refuse.accept("The database is being rewound.");
+      return;
+    }
+    couriers
+        .apply(queue)
+        .readWitnessesBack(
+            failure ->
+                failure.map("The database did not answer: "::concat).ifPresentOrElse(refuse, then));
   }
 
   private Parts readParts(int database, RecordCursor from, long untilHash, int mostRecords) {

@@ -18,6 +18,7 @@ import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -228,6 +229,11 @@ public final class Courier {
   /** The database has shown a lower token than one that it had confirmed before it was asked. */
   public void foundBehind(String entity, long confirmedToken, long held) {
     restoreDetector.foundBehind(entity, confirmedToken, held);
+  }
+
+  /** Reads all witnesses back, even in a pause. It calls back with why that failed, if it did. */
+  public void readWitnessesBack(Consumer<Optional<String>> done) {
+    afterProgress(() -> restoreDetector.lookAfresh(done));
   }
 
   /** A repair is about to log those losses. */

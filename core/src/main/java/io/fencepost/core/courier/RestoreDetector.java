@@ -19,8 +19,10 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,9 @@ final class RestoreDetector {
 
   /** Of the batch that is being judged, in the order in which its lanes have ended. */
   private final SortedMap<Integer, Lane> lanes = new TreeMap<>();
+
+  /** Those who wait for a look that has yet to begin. */
+  private final List<Consumer<Optional<String>>> askers = new ArrayList<>();
 
   private @Nullable RestoreAlarm taken;
   private boolean busy;
@@ -191,12 +196,7 @@ final class RestoreDetector {
 
   /** Whether the database has lost updates that a rewind or a resync may yet bring back. */
   boolean awaitsRepair() {
-    return queue
-        .witnesses()
-        .alarm()
-        .filter(it -> !it.getAnswered() && !it.getLost().getEntity().isEmpty())
-        .filter(it -> it.getDatabaseToken() < it.getLost().getToken())
-        .isPresent();
+    return queue.witnesses().awaitRepair();
   }
 
   boolean isCrowded() {
@@ -205,21 +205,43 @@ final class RestoreDetector {
 
   /** A read that fails proves nothing, and changes nothing. */
   void look() {
+    if (busy) {
+      return;
+    }
+    busy = true;
     List<Witness> witnesses = queue.witnesses().oldestFirst();
-    if (!busy && !witnesses.isEmpty()) {
-      busy = true;
-      ports
-          .databases()
-          .read(
-              queue.database(),
-              witnesses.stream().map(Witness::getEntity).toList(),
-              /* withValues= */ false,
-              rows -> judge(witnesses, rows),
-              why -> judge(witnesses, List.of()));
+    List<Consumer<Optional<String>>> served = List.copyOf(askers);
+    askers.clear();
+    if (witnesses.isEmpty()) {
+      endLook(served, Optional.empty());
+      return;
+    }
+    Consumer<String> ended = why -> endLook(served, Optional.of(why).filter(it -> unreadable));
+    ports
+        .databases()
+        .read(
+            queue.database(),
+            witnesses.stream().map(Witness::getEntity).toList(),
+            /* withValues= */ false,
+            rows -> judge(witnesses, rows, () -> ended.accept("It has left out some entities.")),
+            why -> judge(witnesses, List.of(), () -> ended.accept(why)));
+  }
+
+  /** Calls back once a look from after now is in the log, or with why it has failed. */
+  void lookAfresh(Consumer<Optional<String>> done) {
+    askers.add(done);
+    look();
+  }
+
+  private void endLook(List<Consumer<Optional<String>>> served, Optional<String> failure) {
+    busy = false;
+    served.forEach(it -> it.accept(failure));
+    if (!askers.isEmpty()) {
+      look();
     }
   }
 
-  private void judge(List<Witness> witnesses, List<HeldRow> rows) {
+  private void judge(List<Witness> witnesses, List<HeldRow> rows, Runnable logged) {
     unreadable = rows.size() != witnesses.size();
     Progress.Builder progress = newProgress();
     int kept = 0;
@@ -235,9 +257,9 @@ final class RestoreDetector {
       }
     }
     if (progress.getDismissedSlotsCount() == 0) {
-      busy = false;
+      logged.run();
     } else {
-      log.add(progress.build(), () -> busy = false);
+      log.add(progress.build(), logged);
     }
   }
 

@@ -128,7 +128,8 @@ public final class Reign {
     awaits = new Awaits(context, watches);
     gate = new DeliveryGate(context, grants, watches, this::isDelivering);
     expectations =
-        new Expectations(state, ports, term, this::courierOf, context.tokens()::takeAbove);
+        new Expectations(
+            state, ports, proposals, term, this::courierOf, context.tokens()::takeAbove);
     intake = new Intake(ports.nanoClock(), settings.maxWaiters(), this::begun, this::begin);
     imports = new Imports(context, intake::offer, patches::patch);
     markers = marking.map(it -> new Markers(state, term, ports, it, proposals));

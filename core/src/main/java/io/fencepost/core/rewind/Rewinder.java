@@ -220,7 +220,10 @@ public final class Rewinder {
   private Progress breakingOff(Stage stage) {
     pause.stop();
     Progress.Builder progress = record(step().setEnd(stage));
-    return (hasRequeued ? progress.setAlarm(lastingAlarm(Optional.empty())) : progress).build();
+    if (hasRequeued) {
+      progress.setAlarm(lastingAlarm(Optional.empty()).clearAnswered());
+    }
+    return progress.build();
   }
 
   private void search(BiConsumer<Search.Found, Runnable> found, Consumer<Search.Outcome> done) {
@@ -266,7 +269,7 @@ public final class Rewinder {
     RewindStep.Builder step = step().setEnd(isComplete ? Stage.COMPLETE : Stage.INCOMPLETE);
     Progress.Builder progress = record(step).addAllDismissedSlots(outcome.lostSlots());
     if (!isComplete) {
-      progress.setAlarm(lastingAlarm(outcome.proof()).setAnswered(true));
+      progress.setAlarm(lastingAlarm(outcome.proof()).setAnswered(outcome.isSettled()));
     }
     log.add(progress.setFenceMade(queue.mayHaveBeenOffered()).build(), () -> {});
   }
@@ -284,6 +287,7 @@ public final class Rewinder {
     return queue
         .witnesses()
         .alarm()
+        .filter(it -> proof.isEmpty() || Witnesses.standsForLoss(it))
         .map(RestoreAlarm::toBuilder)
         .orElse(raised)
         .setEarlier(Witness.getDefaultInstance());

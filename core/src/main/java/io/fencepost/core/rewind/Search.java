@@ -52,13 +52,15 @@ final class Search {
    * @param proof a write that the database lacks, and preferably one that does not come back
    * @param lostSlots of the witnesses that the database lacks
    * @param silent the nodes that may keep more
+   * @param isSettled whether a resync has answered for all that the database lacks
    */
   record Outcome(
       Lack lack,
       List<LackingEntity> entities,
       Optional<RestoreAlarm> proof,
       List<Long> lostSlots,
-      List<String> silent) {}
+      List<String> silent,
+      boolean isSettled) {}
 
   /**
    * @param soFar has only the times of what it has found lacking, on this page and before
@@ -92,6 +94,9 @@ final class Search {
   private long runFrom;
 
   private boolean hasAllBeforeRun;
+
+  /** Later updates have gone on since that resync, so what it has left must not come after them. */
+  private boolean isSettled;
 
   /**
    * @param found takes the updates that can be queued again, and says when to go on
@@ -166,6 +171,10 @@ final class Search {
         writes,
         isLacking -> {
           lostSlots = witnesses.stream().filter(isLacking).map(Witness::getSlot).toList();
+          isSettled =
+              queue.witnesses().alarm().filter(RestoreAlarm::getAnswered).isPresent()
+                  && !witnesses.isEmpty()
+                  && lostSlots.isEmpty();
           hasAllBeforeRun = runFrom == 0 || isHeld(last, isLacking);
           list();
         });
@@ -226,7 +235,9 @@ final class Search {
         Link link = links.of(entry.getEntity());
         if (link != null && isLacking.test(write(entry.getEntity(), entry.getToken()))) {
           noteLacking(block, link.awaits(entry.getToken()));
-          link.take(entry).ifPresent(taken::add);
+          if (!isSettled) {
+            link.take(entry).ifPresent(taken::add);
+          }
         }
       }
     }
@@ -257,7 +268,14 @@ final class Search {
     if (links.turnToNextSlice()) {
       throughAll();
     } else {
-      done.accept(new Outcome(lack.build(), named, proof, lostSlots, List.copyOf(silent)));
+      done.accept(
+          new Outcome(
+              lack.build(),
+              named,
+              proof,
+              lostSlots,
+              isSettled ? List.of() : List.copyOf(silent),
+              isSettled));
     }
   }
 

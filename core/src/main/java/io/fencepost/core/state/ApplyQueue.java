@@ -431,10 +431,7 @@ public final class ApplyQueue {
     if (control.hasLetBy()) {
       letBy.put(control.getLetBy().getEntity(), control.getLetBy().getToken());
     }
-    if (control.getResynced()) {
-      witnesses.answerAlarm();
-    }
-    witnesses.clearAlarm(control.getClearAlarmsList());
+    witnesses.replay(control);
     fates.replay(control);
     earlierOffers.replay(control);
     control.getDecisionsList().forEach(repairNotes::add);

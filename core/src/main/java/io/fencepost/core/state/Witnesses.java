@@ -2,9 +2,11 @@ package io.fencepost.core.state;
 
 import io.fencepost.protocol.AdoptionWitness;
 import io.fencepost.protocol.Progress;
+import io.fencepost.protocol.QueueControl;
 import io.fencepost.protocol.QueueImage;
 import io.fencepost.protocol.RestoreAlarm;
 import io.fencepost.protocol.Witness;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -22,8 +24,13 @@ public final class Witnesses {
   private static final int MAX_WITNESSES = 1_024;
 
   private static final int REPORTED = 8;
+  private static final int MAX_RESYNCS = 16;
 
   private final TreeMap<Long, Witness> bySlot = new TreeMap<>();
+
+  /** Those that have begun since a witness was last lost. */
+  private final ArrayDeque<Long> resyncs;
+
   private @Nullable RestoreAlarm alarm;
   private long lastAdoption;
   private AdoptionWitness adoption;
@@ -31,6 +38,7 @@ public final class Witnesses {
   Witnesses(QueueImage image) {
     image.getWitnessesList().forEach(this::add);
     alarm = image.hasAlarm() ? image.getAlarm() : null;
+    resyncs = new ArrayDeque<>(image.getResyncsList());
     lastAdoption = image.getLastAdoption();
     adoption = image.getAdoption();
   }
@@ -63,6 +71,23 @@ public final class Witnesses {
 
   public Optional<RestoreAlarm> alarm() {
     return Optional.ofNullable(alarm);
+  }
+
+  /** Whether the database has lost updates that a rewind or a resync may yet bring back. */
+  public boolean awaitRepair() {
+    return alarm != null && !alarm.getAnswered() && standsForLoss(alarm);
+  }
+
+  /** One that names no entity does so only if a rewind has left it, and not for adopted rows. */
+  public static boolean standsForLoss(RestoreAlarm alarm) {
+    return alarm.getLost().getEntity().isEmpty()
+        ? alarm.hasEarlier()
+        : alarm.getDatabaseToken() < alarm.getLost().getToken();
+  }
+
+  /** Whether that resync has begun, and no witness has been found lost since. */
+  public boolean isUndisturbed(long resync) {
+    return resyncs.contains(resync);
   }
 
   /** That alarm as it is to be logged, so that it also stands for the one that it replaces. */
@@ -107,11 +132,27 @@ public final class Witnesses {
     progress.getDismissedSlotsList().forEach(bySlot::remove);
     if (progress.hasAlarm()) {
       alarm = progress.getAlarm();
+      if (progress.getDismissedSlotsCount() > 0) {
+        resyncs.clear();
+      }
     }
   }
 
+  void replay(QueueControl control) {
+    if (control.getResyncBegins() != 0 && !isUndisturbed(control.getResyncBegins())) {
+      resyncs.add(control.getResyncBegins());
+      if (resyncs.size() > MAX_RESYNCS) {
+        resyncs.removeFirst();
+      }
+    }
+    if (resyncs.remove(control.getResyncEnds()) && alarm != null) {
+      alarm = alarm.toBuilder().setAnswered(true).build();
+    }
+    clearAlarm(control.getClearAlarmsList());
+  }
+
   /** The lost write is a witness again, so the alarm returns unless it has really been repaired. */
-  void clearAlarm(List<RestoreAlarm> dealtWith) {
+  private void clearAlarm(List<RestoreAlarm> dealtWith) {
     if (alarm != null
         && dealtWith.stream().map(Witnesses::asShown).anyMatch(asShown(alarm)::equals)) {
       if (!alarm.getLost().getEntity().isEmpty()) {
@@ -121,18 +162,13 @@ public final class Witnesses {
     }
   }
 
-  /** It stays, but nothing more will come back. */
-  void answerAlarm() {
-    alarm = alarm == null ? null : alarm.toBuilder().setAnswered(true).build();
-  }
-
   /** All that the database has lost is queued again. */
   void dropAlarm() {
     alarm = null;
   }
 
   void addTo(QueueImage.Builder image) {
-    image.addAllWitnesses(bySlot.values());
+    image.addAllWitnesses(bySlot.values()).addAllResyncs(resyncs);
     alarm().ifPresent(image::setAlarm);
     if (lastAdoption > 0) {
       image.setLastAdoption(lastAdoption).setAdoption(adoption);

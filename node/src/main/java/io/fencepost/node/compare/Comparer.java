@@ -157,20 +157,46 @@ public final class Comparer {
     if (request.getRestore()) {
       restorer.requireRestorable();
     }
+    if (request.getBeginsResync()) {
+      return beginResync(request);
+    }
     Target target = leader.target(page.database());
-    Resync resync = new Resync(request, page.database());
     return judge(page, request.getAsOnlooker() ? target.onlooker() : target)
         .thenComposeAsync(
             pairs ->
-                restorer
-                    .repair(
-                        pairs.stream()
-                            .filter(it -> request.getRestore() && resync.isWrong(it))
-                            .toList(),
-                        Pair::held,
-                        resync::plan)
-                    .thenApply(open -> summarize(page, pairs, doneOf(pairs, open), request)),
+                request.getRestore()
+                    ? restore(page, pairs, request, restorer)
+                    : completedFuture(summarize(page, pairs, pairs.size(), request)),
             worker);
+  }
+
+  private CompletableFuture<ComparedPage> beginResync(CompareRequest request) {
+    long hash = request.getFrom().getHash();
+    return leader
+        .ask(it -> it.beginResync(request.getDatabase(), hash, request.getResync()))
+        .thenApplyAsync(
+            until ->
+                ComparedPage.newBuilder().setNext(RecordCursor.newBuilder().setHash(until)).build(),
+            worker);
+  }
+
+  /** The witnesses are read after the rows, and so show any loss that those do. */
+  private CompletableFuture<ComparedPage> restore(
+      Page page, List<Pair> pairs, CompareRequest request, Restorer restorer) {
+    Resync resync = new Resync(request, page.database());
+    CompletableFuture<Boolean> mayGoOn =
+        request.getResync() == 0
+            ? completedFuture(true)
+            : leader.ask(it -> it.isUndisturbed(request.getDatabase(), request.getResync()));
+    return mayGoOn.thenComposeAsync(
+        isUndisturbed ->
+            isUndisturbed
+                ? restorer
+                    .repair(
+                        pairs.stream().filter(resync::isWrong).toList(), Pair::held, resync::plan)
+                    .thenApply(open -> summarize(page, pairs, doneOf(pairs, open), request))
+                : completedFuture(ComparedPage.newBuilder().setWentBackAgain(true).build()),
+        worker);
   }
 
   private CompletableFuture<List<Pair>> judge(Page page, RowSource source) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.fencepost.protocol.CompareRequest;
 import io.fencepost.protocol.ComparedEntity;
 import io.fencepost.protocol.ComparedEntity.Standing;
+import io.fencepost.protocol.ComparedPage;
 import io.fencepost.protocol.Decision;
 import io.fencepost.protocol.HeldRow;
 import io.fencepost.protocol.KeyHash;
@@ -119,6 +120,34 @@ class RepairTest {
     List<Loss> losses = losses(run);
     assertThat(undone).as("Losses unlisted").allMatch(it -> isListed(entity, it, losses));
     assertThat(database.row(entity).getValue()).isEqualTo(run.partOf(entity));
+  }
+
+  @Test
+  void aResyncListsNothingThatWasLostAfterItsBeginning() {
+    Run run = new Run(1);
+    run.drain();
+    PaperDatabase database = run.shards.database;
+    String entity = ENTITIES.get(0);
+    HeldRow onStandby = database.row(entity);
+    update(run, entity, 1);
+    run.drain();
+    CompareRequest.Builder request =
+        CompareRequest.newBuilder()
+            .setDatabase(DATABASE)
+            .setFrom(RecordCursor.newBuilder().setHash(KeyHash.of(entity)))
+            .setUntilHash(KeyHash.SPACE)
+            .setRestore(true)
+            .setResync(7);
+    Comparer comparer = run.shards.comparerFor(KeyHash.of(entity));
+    run.until(comparer.compare(request.clone().setBeginsResync(true).build())::isDone);
+    database.rows.put(entity, onStandby);
+
+    CompletableFuture<ComparedPage> page = comparer.compare(request.build());
+    run.until(page::isDone);
+
+    assertThat(page.join().getWentBackAgain()).isTrue();
+    assertThat(losses(run)).isEmpty();
+    assertThat(database.row(entity)).isEqualTo(onStandby);
   }
 
   @Test
