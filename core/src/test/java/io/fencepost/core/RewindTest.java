@@ -16,10 +16,12 @@ import io.fencepost.protocol.QueueReport;
 import io.fencepost.protocol.Rewind;
 import io.fencepost.protocol.Rewind.Stage;
 import io.fencepost.protocol.RewindPreview;
+import io.fencepost.protocol.ServerEpoch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -364,6 +366,56 @@ class RewindTest {
     assertThat(reports()).anyMatch(QueueReport::hasAlarm);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStandbyThatTakesOverOnTheSameTimelineIsHealedUnasked(boolean namesItsPrimary) {
+    Runnable standby = settled().table.copy();
+    deliver("w", 30);
+    standby.run();
+    wards.table.server.setServer(2).setWasStandby(true);
+    wards.table.server.addAllFollowed(namesItsPrimary ? List.of(1L) : List.of());
+    wards.world.pass(4_000);
+
+    assertHealed();
+  }
+
+  static Stream<ServerEpoch.Builder> serversThatProveNoFailOver() {
+    ServerEpoch other = ServerEpoch.newBuilder().setTimeline(1).setServer(2).build();
+    return Stream.of(
+        other.toBuilder(),
+        other.toBuilder().setServer(1).setWasStandby(true),
+        other.toBuilder().setWasStandby(true).addFollowed(3),
+        other.toBuilder().setWasStandby(true).setSystem(9),
+        other.toBuilder().setWasStandby(true).setMayBeMeant(true),
+        other.toBuilder().setTimeline(2).setMayBeMeant(true));
+  }
+
+  @ParameterizedTest
+  @MethodSource("serversThatProveNoFailOver")
+  void aLossThatNoFailOverExplainsWaitsForTheCommand(ServerEpoch.Builder server) {
+    Runnable backup = settled().table.copy();
+    deliver("w", 30);
+    backup.run();
+    wards.table.server.mergeFrom(server.build());
+    wards.table.timeline = server.getTimeline();
+    wards.world.pass(8_000);
+
+    assertThat(reports()).anyMatch(QueueReport::hasAlarm).noneMatch(QueueReport::hasRewind);
+    rewindInOneShard();
+    assertHealed();
+  }
+
+  @Test
+  void aFailOverIsHealedUnaskedThoughTheOldServerStillAnswers() {
+    Runnable standby = settled().table.copy();
+    deliver("w", 30);
+    wards.table.lingering = wards.table.server.build();
+    failOver(standby);
+    wards.world.pass(8_000);
+
+    assertHealed();
+  }
+
   @Test
   void aRecoveryDuringAPauseIsNotUndone() {
     Runnable backup = settled().table.copy();
@@ -417,6 +469,7 @@ class RewindTest {
     wards = new Wards(2, 3, 0);
     wards.table.tied = false;
     wards.table.timeline = 1;
+    wards.table.server.setServer(1);
     move(IntStream.range(0, 12).mapToObj(i -> "before/" + i).toArray(String[]::new));
     wards.world.pass(3_000);
     return wards;

@@ -392,6 +392,11 @@ final class SeededShards {
       }
 
       @Override
+      public void followAddress(Database database) {
+        reach.followAddress(database);
+      }
+
+      @Override
       public void mayHaveHad(
           Database database,
           List<AskedKey> keys,

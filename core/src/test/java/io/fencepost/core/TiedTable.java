@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table of patients, each of whom is nowhere, in a bed, or with another patient. A bed has one
@@ -63,6 +64,12 @@ final class TiedTable implements Databases {
 
   /** Of its server, or 0 if that cannot prove a fail-over. */
   int timeline;
+
+  /** What else its server says of itself. */
+  final ServerEpoch.Builder server = ServerEpoch.newBuilder();
+
+  /** A replaced server that still answers for its epoch, on a connection from before. */
+  @Nullable ServerEpoch lingering;
 
   boolean readsFail;
   int conflicts;
@@ -125,12 +132,17 @@ final class TiedTable implements Databases {
   @Override
   public void epoch(
       Database database, Consumer<Optional<ServerEpoch>> answered, Consumer<String> failed) {
-    ServerEpoch now = ServerEpoch.newBuilder().setTimeline(timeline).build();
+    ServerEpoch now = lingering == null ? server.setTimeline(timeline).build() : lingering;
     if (timeline == 0) {
       answered.accept(Optional.empty());
     } else {
       world.within(3, () -> answered.accept(Optional.of(now)));
     }
+  }
+
+  @Override
+  public void followAddress(Database database) {
+    lingering = null;
   }
 
   private boolean lacksWhatTheyFollow(List<Write> writes) {

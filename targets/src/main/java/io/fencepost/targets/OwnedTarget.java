@@ -254,6 +254,11 @@ public final class OwnedTarget implements Target {
   }
 
   @Override
+  public void followAddress() {
+    fence.followAddress();
+  }
+
+  @Override
   public LoginTurn loginTurn() {
     return fence.loginTurn();
   }

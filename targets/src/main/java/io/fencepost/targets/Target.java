@@ -178,6 +178,9 @@ public interface Target extends RowSource, AutoCloseable {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 
+  /** Later calls go to whichever server the address leads to now. It does not wait. */
+  default void followAddress() {}
+
   /** Only a target that logs in with a password makes use of it. */
   default LoginTurn loginTurn() {
     return new LoginTurn();

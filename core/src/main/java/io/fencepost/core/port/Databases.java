@@ -72,6 +72,12 @@ public interface Databases {
     answered.accept(Optional.empty());
   }
 
+  /**
+   * Later calls go to whichever server its address leads to now. Otherwise one that has been
+   * replaced may go on answering some, on the connections that it has.
+   */
+  default void followAddress(Database database) {}
+
   /** Why the database is sure to reject that part, as far as is known now. It is for workers. */
   default Optional<String> objectionTo(Database database, ByteString part) {
     return Optional.empty();

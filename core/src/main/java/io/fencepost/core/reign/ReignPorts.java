@@ -162,6 +162,11 @@ final class ReignPorts {
       }
 
       @Override
+      public void followAddress(Database database) {
+        databases.followAddress(database);
+      }
+
+      @Override
       public Optional<String> objectionTo(Database database, ByteString part) {
         return databases.objectionTo(database, part);
       }

@@ -17,9 +17,9 @@ import java.util.function.Consumer;
 
 /**
  * Says when a database may be rewound unasked. Its server must prove that data and fence went back
- * together, by a later timeline than the one noted while all was well. A fence that went back alone
- * would take every update a second time. And the loss must be too short and too recent for anyone
- * to have meant it, or to have entered its updates again.
+ * together, as a standby that has taken over from the one noted while all was well. A fence that
+ * went back alone would take every update a second time. And the loss must be too short and too
+ * recent for anyone to have meant it, or to have entered its updates again.
  */
 final class FailOvers {
   private static final long LOOK_NANOS = 2_000_000_000L;
@@ -85,9 +85,18 @@ final class FailOvers {
       if (database.getJdbc().getRewindOnlyOnCommand()) {
         judge(Optional.empty());
       } else {
+        if (queue.rewinds().epoch().isPresent() && hasUnexplainedLoss()) {
+          ports.databases().followAddress(database);
+        }
         ports.databases().epoch(database, this::judge, why -> endLook());
       }
     }
+  }
+
+  /** The noted server may still answer, beside the one that lacks the updates. */
+  private boolean hasUnexplainedLoss() {
+    return queue.witnesses().alarm().isPresent()
+        || queue.earlierOffers().doubtedThrough() > queue.earlierOffers().doubtedBeforeFailOver();
   }
 
   private void judge(Optional<ServerEpoch> seen) {
@@ -123,6 +132,15 @@ final class FailOvers {
   }
 
   private static boolean isPromoted(ServerEpoch before, ServerEpoch now) {
-    return now.getSystem() == before.getSystem() && now.getTimeline() > before.getTimeline();
+    if (now.getSystem() != before.getSystem() || now.getMayBeMeant()) {
+      return false;
+    }
+    boolean isAnother = before.getServer() != 0 && now.getServer() != before.getServer();
+    boolean hasTakenOver =
+        isAnother
+            && now.getWasStandby()
+            && (now.getFollowedCount() == 0 || now.getFollowedList().contains(before.getServer()));
+    return now.getTimeline() > before.getTimeline()
+        || now.getTimeline() == before.getTimeline() && hasTakenOver;
   }
 }

@@ -84,6 +84,7 @@ public final class Rewinder {
     }
     if (!hasStarted) {
       hasStarted = true;
+      ports.databases().followAddress(queue.database());
       awaitsOthers = rewind.getStage() != Stage.SURVEYING;
       if (!awaitsOthers) {
         search((found, then) -> then.run(), this::surveyed);
@@ -167,7 +168,7 @@ public final class Rewinder {
 
   /** All shards that notice the fail-over come to the same id. */
   private void beginUnasked(ServerEpoch epoch) {
-    long id = 31 * epoch.getSystem() + epoch.getTimeline();
+    long id = 31 * (31 * epoch.getSystem() + epoch.getServer()) + epoch.getTimeline();
     while (queue.rewinds().hasBegun(id)) {
       id = 31 * id + 1; // The old primary has been back in between.
     }

@@ -75,6 +75,11 @@ record WaryDatabases(Databases real, BooleanSupplier isInTouch, Consumer<Runnabl
   }
 
   @Override
+  public void followAddress(Database database) {
+    real.followAddress(database);
+  }
+
+  @Override
   public Optional<String> objectionTo(Database database, ByteString part) {
     return real.objectionTo(database, part);
   }

@@ -449,6 +449,11 @@ public final class JdbcTarget implements StampedTarget {
   }
 
   @Override
+  public void followAddress() {
+    recentEpoch.forgetAfter(calls::retireConnections);
+  }
+
+  @Override
   public LoginTurn loginTurn() {
     return calls.loginTurn();
   }

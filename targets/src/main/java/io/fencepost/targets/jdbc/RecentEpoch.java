@@ -12,6 +12,7 @@ final class RecentEpoch {
 
   private @Nullable CompletableFuture<Optional<ServerEpoch>> last;
   private long askedNanos;
+  private long forgottenNanos = System.nanoTime() - 2 * FRESH_NANOS;
 
   synchronized CompletableFuture<Optional<ServerEpoch>> get(
       Supplier<CompletableFuture<Optional<ServerEpoch>>> question) {
@@ -20,5 +21,14 @@ final class RecentEpoch {
       last = question.get();
     }
     return last.copy();
+  }
+
+  /** All the shards come with this wish at about the same time, and share that too. */
+  synchronized void forgetAfter(Runnable retireConnections) {
+    if (System.nanoTime() - forgottenNanos > FRESH_NANOS) {
+      forgottenNanos = System.nanoTime();
+      retireConnections.run();
+      last = null;
+    }
   }
 }

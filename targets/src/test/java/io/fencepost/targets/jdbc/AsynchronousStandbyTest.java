@@ -37,8 +37,9 @@ class AsynchronousStandbyTest {
       try (Connection standby =
           DriverManager.getConnection(primary.url("copier") + sender + "&ApplicationName=west")) {
         assertThat(standby.isClosed()).isFalse();
-        assertThat(warningsOf(primary)).singleElement().asString().contains("(west)");
+        assertThat(warningsOf(primary)).singleElement().asString().contains("(west, away)");
 
+        asAdmin(primary, "SELECT pg_drop_replication_slot('away')");
         set(primary, "synchronous_standby_names", "ANY 1 (east, \"West\")");
         assertThat(warningsOf(primary)).isEmpty();
 

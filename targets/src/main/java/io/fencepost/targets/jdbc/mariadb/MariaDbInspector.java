@@ -1,8 +1,10 @@
 package io.fencepost.targets.jdbc.mariadb;
 
 import io.fencepost.protocol.Finding;
+import io.fencepost.protocol.ServerEpoch;
 import io.fencepost.targets.Findings;
 import io.fencepost.targets.jdbc.Inspector;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.ties.KeyCatalogue;
 import java.sql.Connection;
@@ -15,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -48,11 +51,14 @@ final class MariaDbInspector implements Inspector {
       FROM information_schema.routines r WHERE routine_type = 'PROCEDURE'
         AND routine_schema = IF(? = '', DATABASE(), ?) AND routine_name = ?""";
 
-  /** Semi-synchronous replication goes OFF by itself once a replica has been too slow. */
+  /**
+   * Semi-synchronous replication waits for whichever replica answers first, and goes OFF by itself
+   * once that has taken too long.
+   */
   private static final String UNAWAITED_REPLICAS =
       """
       SELECT CAST(SUM(IF(variable_name = 'SLAVES_CONNECTED', variable_value, 0))
-        - SUM(IF(variable_name = 'RPL_SEMI_SYNC_MASTER_CLIENTS', variable_value, 0))
+        - (SUM(IF(variable_name = 'RPL_SEMI_SYNC_MASTER_CLIENTS', variable_value, 0)) = 1)
         * SUM(variable_name = 'RPL_SEMI_SYNC_MASTER_STATUS' AND variable_value = 'ON') AS SIGNED)
       FROM information_schema.global_status""";
 
@@ -72,6 +78,11 @@ final class MariaDbInspector implements Inspector {
     } finally {
       Sql.run(connection, "SET @fencepost_sql = NULL");
     }
+  }
+
+  @Override
+  public CompletableFuture<Optional<ServerEpoch>> epoch(DatabaseCalls calls) {
+    return calls.submit(MariaDbEpoch::of);
   }
 
   /** Preparing a CALL does not look for the procedure. */
@@ -126,7 +137,7 @@ final class MariaDbInspector implements Inspector {
       findings.add(
           Findings.asynchronousStandby(
               unawaited + " of the connected replicas",
-              "turn semi-synchronous replication on at both ends, with an rpl_semi_sync_master_timeout that outlasts any outage"));
+              "turn semi-synchronous replication on at both ends, with an rpl_semi_sync_master_timeout that outlasts any outage. It waits for only one replica, so of several promote the one that is furthest ahead"));
     }
     return findings;
   }

@@ -6,7 +6,9 @@ import io.fencepost.targets.jdbc.session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Finds the standbys that a commit does not wait for, by what any account may see. */
 final class PostgresStandbys {
@@ -27,21 +29,40 @@ final class PostgresStandbys {
       SELECT current_setting('synchronous_standby_names')
       WHERE current_setting('synchronous_commit') <> 'local'""";
 
+  private static final Pattern COUNTED =
+      Pattern.compile("(?is)\\s*(?:first|any)?\\s*(\\d{1,9})\\s*(\\(.*)");
+
   private PostgresStandbys() {}
 
   static List<Finding> check(Connection connection) throws SQLException {
     String awaited = Sql.text(connection, AWAITED);
     List<String> behind =
-        namesOf(connection, CONNECTED).stream().filter(it -> !isAmong(it, awaited)).toList();
-    if (behind.isEmpty() && awaited.isBlank()) {
-      behind = namesOf(connection, AWAY);
-    }
+        unawaited(awaited, namesOf(connection, CONNECTED), namesOf(connection, AWAY));
     return behind.isEmpty()
         ? List.of()
         : List.of(
             Findings.asynchronousStandby(
                 String.join(", ", behind),
-                "name it in synchronous_standby_names, and set synchronous_commit = on"));
+                "name each in synchronous_standby_names, with their number before the list, as in FIRST 2 (east, west), and set synchronous_commit = on"));
+  }
+
+  /**
+   * A commit waits for only so many of those that the setting names. If more are there, no account
+   * without rights can see which, and that may change.
+   *
+   * @param away the slots of those that are not connected. A commit goes on without them, unless it
+   *     lacks standbys
+   */
+  static List<String> unawaited(String setting, List<String> connected, List<String> away) {
+    Matcher counted = COUNTED.matcher(setting);
+    boolean hasNumber = counted.matches();
+    int wanted = hasNumber ? Integer.parseInt(counted.group(1)) : setting.isBlank() ? 0 : 1;
+    String list = hasNumber ? counted.group(2) : setting;
+    long named = connected.stream().filter(it -> isAmong(it, list)).count();
+    return Stream.concat(
+            connected.stream().filter(it -> named > wanted || !isAmong(it, list)),
+            away.stream().filter(it -> named + away.size() > wanted))
+        .toList();
   }
 
   private static boolean isAmong(String name, String awaited) {

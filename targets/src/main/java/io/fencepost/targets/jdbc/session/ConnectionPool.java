@@ -58,6 +58,9 @@ public final class ConnectionPool implements AutoCloseable {
 
     @Override
     public boolean validateObject(PooledObject<Pooled> held) {
+      if (held.getBorrowedCount() > 1 && isRetired(held.getObject())) {
+        return false;
+      }
       boolean isSound = held.getBorrowedCount() == 1 || isAlive(held.getObject());
       if (!isSound) {
         distrust();
@@ -114,8 +117,13 @@ public final class ConnectionPool implements AutoCloseable {
 
   /** A session may stay broken after its server is mended, and the others probably are too. */
   public void distrust() {
-    trustedSinceNanos.set(System.nanoTime());
+    retire();
     pool.clear();
+  }
+
+  /** None that is open now is lent again. */
+  void retire() {
+    trustedSinceNanos.set(System.nanoTime());
   }
 
   LoginTurn loginTurn() {
@@ -152,7 +160,7 @@ public final class ConnectionPool implements AutoCloseable {
     pooled.usedNanos = System.nanoTime();
     boolean isFit =
         state == Transactions.Return.SOUND
-            && pooled.madeNanos - trustedSinceNanos.get() >= 0
+            && !isRetired(pooled)
             && pooled.usedNanos - pooled.madeNanos < LONGEST_LIFE.toNanos();
     try {
       if (!isFit || !places.keepIdleIfRoom(pool::getNumIdle, () -> pool.returnObject(pooled))) {
@@ -161,6 +169,10 @@ public final class ConnectionPool implements AutoCloseable {
     } finally {
       places.release();
     }
+  }
+
+  private boolean isRetired(Pooled pooled) {
+    return pooled.madeNanos - trustedSinceNanos.get() < 0;
   }
 
   private void discard(Pooled pooled) {

@@ -119,6 +119,12 @@ public final class DatabaseCalls implements AutoCloseable {
     return size;
   }
 
+  /** Calls from now on get connections that are made from now on. It does not wait. */
+  public void retireConnections() {
+    connections.retire();
+    beside.ifPresent(DatabaseCalls::retireConnections);
+  }
+
   /** A failure has no cause attached, and a message that is safe to log. */
   public <T> CompletableFuture<T> submit(Work<T> work) {
     return submitTo(threads, work);
