@@ -9,6 +9,7 @@ import io.fencepost.core.compare.Expectations;
 import io.fencepost.core.compare.Unanswerable;
 import io.fencepost.core.marks.LastMark;
 import io.fencepost.core.marks.Marking;
+import io.fencepost.core.marks.Witnesses;
 import io.fencepost.core.port.Ports;
 import io.fencepost.core.reign.Reign;
 import io.fencepost.core.request.Call;
@@ -179,6 +180,7 @@ public final class Shard {
   public LineageImage outline() {
     LineageImage.Builder outline = state.lineage().outline().toBuilder();
     databases().stream().filter(this::isPaused).forEach(it -> outline.addPaused(it.getId()));
+    databases().forEach(it -> outline.putAddresses(it.getId(), Witnesses.addressOf(it)));
     return outline.build();
   }
 

@@ -202,13 +202,15 @@ public final class MarkReadings {
     return databases.stream().allMatch(it -> isFresh(latest.get(it.getId()), question));
   }
 
-  /** An address that was given during the wait can accuse the disks, but is no witness for them. */
+  /** An address that the disks do not know can accuse them, but is no witness for them. */
   private boolean hasAnswered(Database database, Question question, Proof proof) {
     Reading answer = latestAnswer.get(database.getId());
     return answer != null
         && isFresh(answer, question)
         && (proof != Proof.WITNESS
-            || answer.newAtNanos().stream().allMatch(nanos -> nanos - question.sinceNanos() < 0));
+            || !Witnesses.hasMoved(database, question.known())
+                && answer.newAtNanos().stream()
+                    .allMatch(nanos -> nanos - question.sinceNanos() < 0));
   }
 
   /** An answer without a mark does not count while a database that has had one is silent. */

@@ -1,5 +1,8 @@
 package io.fencepost.core.marks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.LineageImage;
 import io.fencepost.protocol.NamedReign;
@@ -28,6 +31,16 @@ public final class Witnesses {
             .filter(it -> !outline.getPausedList().contains(it.getId()))
             .filter(it -> !outline.getSilentList().contains(it.getId()))
             .toList();
+  }
+
+  /** As an outline has it. */
+  public static long addressOf(Database database) {
+    return Hashing.farmHashFingerprint64().hashString(database.getAddress(), UTF_8).asLong();
+  }
+
+  /** Whether the shard has never marked it at its listed address, where an old copy may be. */
+  static boolean hasMoved(Database listed, LineageImage outline) {
+    return outline.getAddressesOrDefault(listed.getId(), addressOf(listed)) != addressOf(listed);
   }
 
   private static NamedReign reignOf(LineageImage outline) {

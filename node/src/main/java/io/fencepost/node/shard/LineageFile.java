@@ -17,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What an election needs of a shard's lineage before the log is replayed: the history, and which
- * databases have had a mark, are paused, or are silent.
+ * databases have had a mark, are paused, or are silent, and where they are.
  */
 public final class LineageFile {
   private static final Logger LOG = LoggerFactory.getLogger(LineageFile.class);
@@ -102,6 +103,7 @@ public final class LineageFile {
         .addAllReigns(outline.getReignsList())
         .addAllMarked(outline.getMarkedList())
         .addAllPaused(outline.getPausedList())
+        .putAllAddresses(new TreeMap<>(outline.getAddressesMap()))
         .addAllSilent(outline.getSilentList());
   }
 

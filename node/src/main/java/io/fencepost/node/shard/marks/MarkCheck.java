@@ -167,6 +167,7 @@ public final class MarkCheck {
             .orElse(own);
     return own.toBuilder()
         .addAllMarked(latest.getMarkedList())
+        .putAllAddresses(latest.getAddressesMap())
         .clearPaused()
         .addAllPaused(latest.getPausedList())
         .clearSilent()

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.core.marks.Witnesses;
 import io.fencepost.node.shard.ShardFolder;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
@@ -84,6 +85,21 @@ class MarkCheckTest {
 
     whileOnly(2).restored(outlineAt(40).build());
     assertThat(whileOnly(2).allows(doubt(outlineAt(30).addSilent(2)))).isTrue();
+  }
+
+  /** Placement has recorded the move, and the node has started again. */
+  @Test
+  void anAddressThatTheLatestDiskDoesNotKnowVouchesForNone() throws IOException {
+    Files.createDirectories(ShardFolder.of(data, 0).root());
+    long listed = Witnesses.addressOf(Database.getDefaultInstance());
+    long earlier = Witnesses.addressOf(Database.newBuilder().setAddress("earlier:7500").build());
+
+    whileOnly(2).replayed(outlineAt(20).putAddresses(2, earlier).build());
+    assertThat(whileOnly(2).allows(doubt())).isFalse();
+    assertThat(whileOnly(2).allows(doubt(outlineAt(30).putAddresses(2, listed)))).isTrue();
+
+    whileOnly(2).replayed(outlineAt(40).putAddresses(2, listed).build());
+    assertThat(whileOnly(2).allows(doubt())).isTrue();
   }
 
   @Test
