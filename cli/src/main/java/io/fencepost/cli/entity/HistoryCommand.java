@@ -9,6 +9,8 @@ import io.fencepost.client.FencepostException;
 import io.fencepost.protocol.Charter;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.TrailRow;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -39,13 +41,25 @@ public final class HistoryCommand implements Runnable {
                       new IllegalStateException(
                           "No database keeps a history. Add one with the option \"receives\": \"all\"."));
       Database history = trail.database();
-      boolean hasLatest = hasLatest(history);
+      Optional<String> doubt = doubtAbout(history, () -> hasLatest(history));
       trail.rowsOf(entity).forEach(this::print);
-      if (!hasLatest) {
-        throw new IllegalStateException(
-            "%s may lack the latest updates. See `fencepost status`.".formatted(history.getName()));
+      if (doubt.isPresent()) {
+        throw new IllegalStateException(doubt.get());
       }
     }
+  }
+
+  /** No update names a closed history, so a wait for it would find nothing missing. */
+  static Optional<String> doubtAbout(Database history, BooleanSupplier hasLatest) {
+    if (history.getClosed()) {
+      return Optional.of(
+          "%s is being removed, and lacks whatever has been saved since."
+              .formatted(history.getName()));
+    }
+    return hasLatest.getAsBoolean()
+        ? Optional.empty()
+        : Optional.of(
+            "%s may lack the latest updates. See `fencepost status`.".formatted(history.getName()));
   }
 
   private boolean hasLatest(Database history) {
