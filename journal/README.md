@@ -184,6 +184,8 @@ that it is arithmetic or somebody else's.
 | [A second copy of each token](second-copy-of-tokens.md) | It shows a fence that went back without its data |
 | [Kept updates as a log](kept-as-a-log.md) | They age only while their database takes writes, and the last minute is pinned |
 | [A rewind before a repair](rewind-before-repair.md) | No repair makes a loss final that a rewind could heal |
+| [What a resync answers for](what-a-resync-answers.md) | Only the losses from before its logged beginning |
+| [The proof of a fail-over](proof-of-a-fail-over.md) | The new server says that it was a standby, on PostgreSQL and MariaDB |
 | [A rewind in slices](rewind-in-slices.md) | A large rewind holds a bounded part of its entities at a time |
 | [Slow or cut](slow-or-cut.md) | A leader moves only for a fault that most of its peers lack |
 | [The costs of format 10](costs-of-format-10.md) | The peak's tail lost nothing. The ward's loss has yet to be measured |

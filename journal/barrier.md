@@ -16,7 +16,7 @@ A tied update commits only in a transaction that sees the confirmed updates befo
 - Each transaction of the ordered pass reads them before it applies anything (`Predecessors`). If one is behind, the call fails as in an outage.
 - The last write that such a transaction applies then stands for all of them. So while loans go on, a transaction reads one token.
 - Within two seconds a shard notices the loss, drops that witness and raises its alarm. From then on it says so with every loan, and the merger offers nothing. It only probes the database, so that untied updates can go out of turn.
-- A complete rewind ends the alarm. An incomplete one, or a resync's sweep, marks it as `answered`, and the order goes on with the oldest update.
+- A complete rewind ends the alarm. Otherwise [a resync's sweep](what-a-resync-answers.md) marks it as `answered`, and the order goes on with the oldest update.
 
 ## The other options
 
@@ -37,5 +37,4 @@ After a loss that is not rewound unasked, tied updates wait for the operator. Wh
 
 ## What it cannot see
 
-After an incomplete rewind the order goes on. If a second rewind then finds more, on a node that was silent, those updates come late.
 Witnesses are a sample, so a fence of which only older rows are deleted passes.

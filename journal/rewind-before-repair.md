@@ -15,4 +15,4 @@ The last was chosen. `--without-rewind` passes the refusal, since a deliberate r
 
 ## What is left
 
-The question is asked once. If the database goes back again while the resync runs, the rest of that resync lists those updates as lost, although they are kept.
+The question is asked once. A resync [stops at a later loss](what-a-resync-answers.md), but `reconcile` does not.

@@ -28,7 +28,7 @@ PostgreSQL's timeline proves that data and fence went back together, and an acco
 - **An ordered write names the timeline**, and its transaction fails on a later one. Otherwise a bed could be given away in the two seconds before the shards notice. Reading the last batch's witnesses in each transaction would cover MariaDB too. But that database would then stand still until an operator came. That proved the lesser evil, and [a barrier](barrier.md) has replaced this check.
 - **It reads only the last seconds.** It stops once all known losses are healed, and the database has all of ten seconds before them. The command always reads all that is kept.
 
-For MariaDB I found no proof. Its `server_id` changes in a fail-over, but equally when a dump is loaded into a new server, and a dump need not be of one moment. The position in its binary log would tell, but only where the log is on and follows the primary's. That was not tried.
+For MariaDB I found no proof. Its `server_id` changes in a fail-over, but equally when a dump is loaded into a new server, and a dump need not be of one moment. The position in its binary log would tell, but only where the log is on and follows the primary's. [A replica's own position](proof-of-a-fail-over.md) has since served.
 
 ## What the tests found
 

@@ -10,6 +10,6 @@
 
 **Cost.** If the only database moves during a power cut of all nodes, the operator must run `nodes confirm-disks`. The case MA5 now does that, and first demands that the new address alone ends nothing.
 
-**What remains.** If the placement group was not waiting and has recorded the new address, a node that restarts afterwards takes it for the listed one.
+**What the first fix missed.** If placement recorded the new address, a node that restarted afterwards took it for the listed one. So the file `lineage` now has a hash of each database's address as the shard last had it, and no other address is a witness. `MarkCheckTest.anAddressThatTheLatestDiskDoesNotKnowVouchesForNone` shows that.
 
 **Test.** `MarkReadingsTest.aNewAddressAccusesDisksButNeverVouchesForThem` and `norDoesOneThatWasListedDuringTheWait`, and the cases QK8 and MA5.

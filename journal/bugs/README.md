@@ -792,6 +792,13 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [SE1. An incomplete rewind lets a tied update pass](SE1-incomplete-rewind-lets-a-tied-update-pass.md)
 - [SE2. After a resync in a pause, tied updates stay held](SE2-resync-in-a-pause-frees-no-tied-update.md)
 - [SE3. A resync answers an alarm that arose behind its sweep](SE3-resync-answers-an-alarm-that-came-after-it.md)
+- [QC5. A fail-over to a second standby was not seen](QC5-fail-over-to-a-second-standby-is-not-seen.md)
+- [QK4. After a fail-over, MariaDB lacked charges until a command](QK4-mariadb-fail-over-loses-charges-until-a-command.md)
+- [QK16. An unasked rewind undid a deliberate recovery](QK16-unasked-rewind-undoes-a-deliberate-recovery.md)
+- [QG8. A lingering primary cost the unasked rewind](QG8-lingering-primary-costs-the-unasked-rewind.md)
+- [QG2. The check missed a standby that was only potentially synchronous](QG2-check-misses-a-potential-standby.md)
+- [FO1. A lingering primary cost the unasked rewind of untied updates](FO1-lingering-primary-beside-untied-updates.md)
+- [A closed history was called whole](closed-history-was-called-whole.md)
 - [SD1. A word in a handler hid a swallowed error](SD1-word-in-a-handler.md)
 - [SD3. A stale second copy of a token parked a valid event](SD3-stale-copy-parks-a-valid-event.md)
 - [SD4. Handlers that followed the manual stopped their database](SD4-named-handler-stopped-its-database.md)

@@ -6,6 +6,8 @@
 
 **Cause.** `Rewinder.end` marks the alarm as answered after an incomplete rewind, which opens [the barrier](../barrier.md). The earlier move then meets a gap and is parked, and a parked update holds nothing back.
 
-**It is open.** Only a resync should answer the alarm. The rewind's own tied updates would then wait for that resync, so its refusal while a rewind would send something must not count them. No fix has been tried yet. A pause from the restore until the end of the resync should avoid it.
+**Fix.** Only a resync answers the alarm. An incomplete rewind leaves one that holds the barrier even if it names no entity, and replaces one that was only about a taken token. The resync retries parked updates before it opens the barrier, and not after. Its refusal needed no change, since it never counted what is queued.
 
-**Test.** The case SE1 is expected to fail.
+**Cost.** After an incomplete rewind, tied updates wait for the resync or for a clean `verify`. A database with own statements and no `restore` needs that statement first.
+
+**Test.** `BarrierTest.noMovePassesOneThatAnIncompleteRewindHasLeftBehindAGap`, and the case SE1.

@@ -6,6 +6,6 @@
 
 **Cause.** The barrier has brought this. Witnesses are not read in a pause, so the left row's witness raises a new alarm after the resume, which no resync has answered.
 
-**It is open.** Status now names `database verify`, which ends the wait. The sweep should end with a look at the witnesses, also in a pause. Counting every witness from before the resync as answered was considered, but a second loss of only those would then hold nothing back. The barrier stays, since the wrong order that it prevents is worse.
+**Fix.** A resync begins with a look at the witnesses in every shard, also in a pause. So the alarm that it answers stands for all of them. See [the decision](../what-a-resync-answers.md).
 
-**Test.** The case SE2 is expected to fail.
+**Test.** `BarrierTest.aResyncInAPauseFreesTiedUpdatesThoughItLeavesAWitness`, and the case SE2.

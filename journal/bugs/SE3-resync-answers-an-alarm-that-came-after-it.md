@@ -6,6 +6,8 @@
 
 **Cause.** `resynced` answers whichever alarm stands, and the resync asks only once whether a rewind would send something.
 
-**It is open.** The sweep should stop when a witness that was sound at its start is lost. No fix has been tried yet.
+**Fix.** A resync's beginning is logged, and a witness that is lost after that voids it. Each page reads the witnesses after its rows, and restores nothing for a void resync. See [the decision](../what-a-resync-answers.md).
 
-**Test.** The case SE3 is expected to fail.
+**Cost.** Each page takes one more read of a dozen tokens.
+
+**Test.** `BarrierTest.aResyncAnswersForNoLossThatCameAfterItsBeginning`, `RepairTest.aResyncListsNothingThatWasLostAfterItsBeginning`, and the case SE3.
