@@ -38,6 +38,10 @@ public final class Sides {
     return textOf(found.getPart());
   }
 
+  private static ByteString rowToKeep(ComparedEntity found) {
+    return found.hasRowAsSpelled() ? found.getRowAsSpelled() : found.getRow();
+  }
+
   /** The part that keeping the row makes. */
   static String withRowKept(Database database, ComparedEntity found) {
     if (!found.hasRow()) {
@@ -47,7 +51,7 @@ public final class Sides {
         RowOverlay.of(
             database,
             found.getPart(),
-            found.getRow(),
+            rowToKeep(found),
             found.getUnwrittenColumnsList(),
             withheldOf(found)));
   }
@@ -68,8 +72,8 @@ public final class Sides {
     }
     // Nobody has checked that the new columns of a statement began as NULL.
     return hasStatements && isChanged && isRemapped
-        ? RowOverlay.replacesAny(database, found.getPart(), found.getRow(), withheldOf(found))
-        : RowOverlay.erasesAny(database, found.getPart(), found.getRow(), withheldOf(found));
+        ? RowOverlay.replacesAny(database, found.getPart(), rowToKeep(found), withheldOf(found))
+        : RowOverlay.erasesAny(database, found.getPart(), rowToKeep(found), withheldOf(found));
   }
 
   /** An earlier version, or the database's own writers, may have left what no commit takes. */

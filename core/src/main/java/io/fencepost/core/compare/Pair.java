@@ -1,5 +1,6 @@
 package io.fencepost.core.compare;
 
+import java.util.function.BinaryOperator;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.compare.Expectations.Latest;
@@ -28,10 +29,19 @@ public final class Pair {
   final Expected expected;
   final HeldRow row;
   private final BiPredicate<ByteString, ByteString> matches;
+  private final BinaryOperator<ByteString> spelledAs;
   private final ComparedEntity.Builder result;
   private boolean isGivenUp;
 
   public Pair(Expected expected, HeldRow row, BiPredicate<ByteString, ByteString> matches) {
+    this(expected, row, matches, (part, held) -> held);
+  }
+
+  /**
+   * @param spelledAs see {@link io.fencepost.core.port.Databases#spelledAs}
+   */
+  public Pair(Expected expected, HeldRow row, BiPredicate<ByteString, ByteString> matches, BinaryOperator<ByteString> spelledAs) {
+    this.spelledAs = spelledAs;
     this.expected = expected;
     this.row = row;
     this.matches = matches;
@@ -153,6 +163,10 @@ public final class Pair {
         && (row.hasValue() ? !row.getValue().isEmpty() : is(Standing.AHEAD));
   }
 
+  ByteString rowSpelledAs(ByteString part) {
+    return spelledAs.apply(part, row.getValue());
+  }
+
   /** Whether its row is known to be what writing that part leaves. */
   boolean holds(ByteString part) {
     return row.hasValue() && matches.test(part, row.getValue());
@@ -256,6 +270,9 @@ public final class Pair {
     }
     if (row.hasValue()) {
       shown.setRow(row.getValue());
+      Optional.of(rowSpelledAs(expected.value()))
+          .filter(it -> !it.equals(row.getValue()))
+          .ifPresent(shown::setRowAsSpelled);
     }
     if (row.hasWithheld()) {
       shown.setWithheld(row.getWithheld());

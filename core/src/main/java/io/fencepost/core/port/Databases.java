@@ -87,4 +87,7 @@ public interface Databases {
   default boolean matches(Database database, ByteString part, ByteString held) {
     return part.equals(held);
   }
+
+/** The value that was read, with the key of each child row spelled as that part has it. */
+default ByteString spelledAs(Database database, ByteString part, ByteString held) { return held; }
 }

@@ -400,7 +400,7 @@ final class Adopter {
               RowOverlay.of(
                   database,
                   part,
-                  row.getValue(),
+                  reign.ports().databases().spelledAs(database, part, row.getValue()),
                   row.getUnwrittenColumnsList(),
                   Optional.of(row.getWithheld()).filter(any -> row.hasWithheld())))
           .build();

@@ -215,7 +215,7 @@ public final class Comparer {
     checkState(rows.size() == expected.size(), "The database did not answer for every entity");
     List<Pair> pairs = new ArrayList<>();
     for (int i = 0; i < rows.size(); i++) {
-      pairs.add(new Pair(expected.get(i), rows.get(i), target::matches));
+      pairs.add(new Pair(expected.get(i), rows.get(i), target::matches, target::spelledAs));
     }
     return pairs;
   }

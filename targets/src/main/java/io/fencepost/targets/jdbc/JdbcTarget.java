@@ -405,6 +405,8 @@ public final class JdbcTarget implements StampedTarget {
     }
   }
 
+@Override public ByteString spelledAs(ByteString part, ByteString held) { return strategy.spelledAs(part, held); }
+
   @Override
   public Optional<String> objectionTo(ByteString part) {
     return strategy.knownColumns().flatMap(known -> known.objectionTo(part));

@@ -146,4 +146,7 @@ public interface WriteStrategy {
   default boolean matches(ByteString part, ByteString held) {
     return part.equals(held);
   }
+
+/** See {@link io.fencepost.targets.Target#spelledAs}. */
+default ByteString spelledAs(ByteString part, ByteString held) { return held; }
 }

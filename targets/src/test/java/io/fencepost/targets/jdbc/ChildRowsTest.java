@@ -260,6 +260,11 @@ class ChildRowsTest extends OnEachServer {
           assertThat(server.query("SELECT v FROM readings WHERE ward = '1' ORDER BY n"))
               .as(type)
               .containsExactly("2", "3", "4");
+          ByteString saved = text(part.formatted(2, 2, 3, 3, 4, 4));
+          ByteString row = target.read(List.of("1"), true).join().get(0).getValue();
+          assertThat(target.spelledAs(saved, row).toStringUtf8())
+              .as(type)
+              .endsWith(saved.toStringUtf8().substring(1));
           assertThat(verdicts(target, charts.next(1, ""), charts.next(2, "")))
               .containsOnly(APPLIED);
         });

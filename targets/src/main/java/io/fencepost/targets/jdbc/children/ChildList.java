@@ -4,6 +4,8 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
 import static java.util.Comparator.nullsLast;
 
+import java.util.HashMap;
+import java.util.Iterator;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -122,6 +124,22 @@ final class ChildList {
           || elements.put(row.get(0).asText(), element) != null) {
         return MissingNode.getInstance();
       }
+    }
+    return mapped.listOf(elements);
+  }
+
+  /** The list that was read, with each key that the saved one has too in the spelling of that. */
+  JsonNode withKeysAsIn(JsonNode saved, JsonNode read) throws RejectedValue {
+    Map<String, JsonNode> spellings = new HashMap<>();
+    rowsOf(saved).forEach(row -> spellings.put(identityOf(row), row.get(0)));
+    Map<String, JsonNode> elements = new LinkedHashMap<>();
+    Iterator<JsonNode> each = read.elements();
+    for (List<JsonNode> row : rowsOf(read)) {
+      JsonNode key = spellings.getOrDefault(identityOf(row), row.get(0));
+      JsonNode element = each.next();
+      elements.put(
+          key.asText(),
+          mapped.mapping().getAsObject() ? element : Fields.with(element, fields.get(0), key));
     }
     return mapped.listOf(elements);
   }

@@ -1,5 +1,10 @@
 package io.fencepost.targets.jdbc.children;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.fencepost.targets.jdbc.values.Fields;
+import io.fencepost.targets.jdbc.values.RejectedValue;
+import io.fencepost.targets.jdbc.values.ValueForm;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.google.common.collect.Lists;
 import io.fencepost.protocol.ColumnMapping;
@@ -75,6 +80,36 @@ public final class Children {
       tables.add(new ChildTable(layout.table(), lists.get(i), sql, parent));
     }
     return new FamilySql(parent, tables, orderOf(connection));
+  }
+
+  /**
+   * A part and a row then name the same child by the same text. What cannot be taken apart stays as
+   * it is.
+   *
+   * @param forms those of all the columns that {@link #around} gives
+   */
+  public static ByteString spelledAs(List<ValueForm> forms, ByteString part, ByteString held) {
+    List<ChildList> lists =
+        forms.stream()
+            .flatMap(it -> it instanceof ListColumn column ? Stream.of(column.list()) : Stream.of())
+            .distinct()
+            .toList();
+    if (lists.isEmpty() || part.isEmpty() || held.isEmpty()) {
+      return held;
+    }
+    try {
+      JsonNode saved = Fields.parse(part.toStringUtf8());
+      JsonNode row = Fields.parse(held.toStringUtf8());
+      for (ChildList list : lists) {
+        JsonPointer field = list.mapped().field();
+        if (!saved.at(field).isEmpty() && !row.at(field).isEmpty()) {
+          row = Fields.with(row, field, list.withKeysAsIn(saved.at(field), row.at(field)));
+        }
+      }
+      return ByteString.copyFromUtf8(row.toString());
+    } catch (RejectedValue unreadable) {
+      return held;
+    }
   }
 
   /** Whether an entity's children can be found by its key, quickly, and each by their own. */

@@ -37,6 +37,10 @@ final class ListColumn implements Column, ValueForm.OfList {
     name = table + "." + cell.name();
   }
 
+  ChildList list() {
+    return list;
+  }
+
   @Override
   public String name() {
     return name;
