@@ -79,7 +79,7 @@ class PrecedenceTest extends OnEachServer {
   @Test
   void aLockHoldsBackOnlyTheUpdatesThatMayBeTiedToOneThatWaits() throws SQLException {
     Target target = connect(MAPPED);
-    offer(target, move("x", 1), move("y", 2), move("z", 3));
+    offer(target, move("y", 2), move("z", 3));
     try (Connection clerk = lock("x")) {
       List<Answer> answers =
           offer(
@@ -138,7 +138,7 @@ class PrecedenceTest extends OnEachServer {
   }
 
   @Test
-  void theSameHoldsBehindOwnStatementsAndBesideALockThatStopsReaders() throws SQLException {
+  void aMovePassesALockedPulseBehindOwnStatementsAndWhereReadsTakeLocks() throws SQLException {
     String write =
         "INSERT INTO stays VALUES (:entity, :value.bed, :value.pulse) "
             + server.either(
@@ -155,9 +155,9 @@ class PrecedenceTest extends OnEachServer {
       offer(target, move("x", 1), move("y", 2), move("z", 3));
 
       try (Connection clerk = lock("z")) {
-        assertThat(verdicts(target, outOfTurn(move("x", 1)), move("y", null), move("z", 4)))
+        assertThat(verdicts(target, move("z", 3), move("y", 7)))
             .as(options)
-            .containsExactly(APPLIED, VERDICT_UNSPECIFIED, VERDICT_UNSPECIFIED);
+            .containsExactly(VERDICT_UNSPECIFIED, APPLIED);
         clerk.rollback();
       }
     }
