@@ -6,6 +6,7 @@
 
 **Cause.** Delivery matches children's keys by their meaning, in `ChildList.identityOf`. `MappedList.elementsOf` matches them by their text, and `AdoptedColumns` passes over an element without a match.
 
-**It is open.** One identity should serve both: when a row is read for a part, the target spells each child's key as the part has it. No fix has been tried yet.
+**Fix.** Only the target knows the key's type, so it spells each key of a row as the part has it (`Target.spelledAs`), by the identity that delivery uses. Adoption, a restore, a resync and `reconcile --keep row` all take the row in that spelling. A comparison sends it beside the row as it was read, since an operator's decision names that by its hash.
+Guessing the type from the text was rejected. In a column of text, `7` and `007` are two children.
 
-**Test.** The case SB3 is expected to fail.
+**Test.** `ChildRowsTest`, `AdoptedColumnsTest`, and the case SB3.

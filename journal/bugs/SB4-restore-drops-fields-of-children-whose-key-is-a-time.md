@@ -6,6 +6,6 @@
 
 **Cause.** `RowOverlay` merges children by the text of their keys, so the saved element counts as deleted, and the row as new.
 
-**It is open.** It has the cause of [SB3](SB3-adoption-skips-children-whose-key-is-a-time.md), and the same fix should end it.
+**Fix.** That of [SB3](SB3-adoption-skips-children-whose-key-is-a-time.md).
 
-**Test.** The case SB4 is expected to fail.
+**Test.** `ChildRowsTest`, and the case SB4.

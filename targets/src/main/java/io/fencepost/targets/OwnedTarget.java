@@ -233,7 +233,10 @@ public final class OwnedTarget implements Target {
     return fence.matches(part, held);
   }
 
-@Override public ByteString spelledAs(ByteString part, ByteString held) { return fence.spelledAs(part, held); }
+  @Override
+  public ByteString spelledAs(ByteString part, ByteString held) {
+    return fence.spelledAs(part, held);
+  }
 
   @Override
   public Optional<String> objectionTo(ByteString part) {

@@ -146,8 +146,10 @@ public interface Target extends RowSource, AutoCloseable {
     return part.equals(held);
   }
 
-/** The value that was read, with the key of each child row spelled as that part has it. */
-default ByteString spelledAs(ByteString part, ByteString held) { return held; }
+  /** The value that was read, with the key of each child row spelled as that part has it. */
+  default ByteString spelledAs(ByteString part, ByteString held) {
+    return held;
+  }
 
   /** Why it is sure to reject that part, by what it knows without asking. It quotes no data. */
   default Optional<String> objectionTo(ByteString part) {

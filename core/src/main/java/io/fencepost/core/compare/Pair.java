@@ -1,6 +1,5 @@
 package io.fencepost.core.compare;
 
-import java.util.function.BinaryOperator;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.fencepost.core.compare.Expectations.Latest;
@@ -17,6 +16,7 @@ import io.fencepost.protocol.SeenRows;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
 import java.util.function.LongPredicate;
 
 /** One entity's part and its row, and how they stand. One step of a call at a time works on it. */
@@ -40,7 +40,11 @@ public final class Pair {
   /**
    * @param spelledAs see {@link io.fencepost.core.port.Databases#spelledAs}
    */
-  public Pair(Expected expected, HeldRow row, BiPredicate<ByteString, ByteString> matches, BinaryOperator<ByteString> spelledAs) {
+  public Pair(
+      Expected expected,
+      HeldRow row,
+      BiPredicate<ByteString, ByteString> matches,
+      BinaryOperator<ByteString> spelledAs) {
     this.spelledAs = spelledAs;
     this.expected = expected;
     this.row = row;

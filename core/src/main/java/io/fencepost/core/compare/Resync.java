@@ -106,7 +106,8 @@ public record Resync(CompareRequest request, Database database) {
             MappedColumns.without(database.getJdbc().getColumns(), row.getUnwrittenColumnsList()));
     try {
       return pair.holds(
-          RowOverlay.of(earlier.build(), part, pair.rowSpelledAs(part), List.of(), Optional.empty()));
+          RowOverlay.of(
+              earlier.build(), part, pair.rowSpelledAs(part), List.of(), Optional.empty()));
     } catch (IllegalArgumentException unreadable) {
       return false;
     }

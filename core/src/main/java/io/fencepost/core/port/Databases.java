@@ -88,6 +88,8 @@ public interface Databases {
     return part.equals(held);
   }
 
-/** The value that was read, with the key of each child row spelled as that part has it. */
-default ByteString spelledAs(Database database, ByteString part, ByteString held) { return held; }
+  /** The value that was read, with the key of each child row spelled as that part has it. */
+  default ByteString spelledAs(Database database, ByteString part, ByteString held) {
+    return held;
+  }
 }

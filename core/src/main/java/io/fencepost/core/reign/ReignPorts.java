@@ -176,7 +176,10 @@ final class ReignPorts {
         return databases.matches(database, part, held);
       }
 
-@Override public ByteString spelledAs(Database database, ByteString part, ByteString held) { return databases.spelledAs(database, part, held); }
+      @Override
+      public ByteString spelledAs(Database database, ByteString part, ByteString held) {
+        return databases.spelledAs(database, part, held);
+      }
 
       @Override
       public void read(

@@ -89,7 +89,10 @@ record WaryDatabases(Databases real, BooleanSupplier isInTouch, Consumer<Runnabl
     return real.matches(database, part, held);
   }
 
-@Override public ByteString spelledAs(Database database, ByteString part, ByteString held) { return real.spelledAs(database, part, held); }
+  @Override
+  public ByteString spelledAs(Database database, ByteString part, ByteString held) {
+    return real.spelledAs(database, part, held);
+  }
 
   private void send(Runnable call) {
     if (isInTouch.getAsBoolean()) {

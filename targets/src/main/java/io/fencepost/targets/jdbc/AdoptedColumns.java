@@ -55,7 +55,8 @@ public final class AdoptedColumns {
           found.getPart().equals(found.getRow()), "Either its part or its row is deleted.");
       return Optional.empty();
     }
-    JsonNode row = parse((found.hasRowAsSpelled() ? found.getRowAsSpelled() : found.getRow()).toStringUtf8());
+    JsonNode row =
+        parse((found.hasRowAsSpelled() ? found.getRowAsSpelled() : found.getRow()).toStringUtf8());
     JsonNode saved = parse(found.getPart().toStringUtf8());
     JsonNode part = withValues(found, saved.deepCopy(), row, fields);
     for (MappedList list : lists) {

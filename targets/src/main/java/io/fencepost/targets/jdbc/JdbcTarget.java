@@ -405,7 +405,10 @@ public final class JdbcTarget implements StampedTarget {
     }
   }
 
-@Override public ByteString spelledAs(ByteString part, ByteString held) { return strategy.spelledAs(part, held); }
+  @Override
+  public ByteString spelledAs(ByteString part, ByteString held) {
+    return strategy.spelledAs(part, held);
+  }
 
   @Override
   public Optional<String> objectionTo(ByteString part) {

@@ -356,7 +356,10 @@ final class MappedTable implements WriteStrategy {
     }
   }
 
-@Override public ByteString spelledAs(ByteString part, ByteString held) { return Children.spelledAs(forms, part, held); }
+  @Override
+  public ByteString spelledAs(ByteString part, ByteString held) {
+    return Children.spelledAs(forms, part, held);
+  }
 
   /** A column that is NULL may have been mapped since, and one that is being adopted was spared. */
   @Override

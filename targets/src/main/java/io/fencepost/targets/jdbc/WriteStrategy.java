@@ -147,6 +147,8 @@ public interface WriteStrategy {
     return part.equals(held);
   }
 
-/** See {@link io.fencepost.targets.Target#spelledAs}. */
-default ByteString spelledAs(ByteString part, ByteString held) { return held; }
+  /** See {@link io.fencepost.targets.Target#spelledAs}. */
+  default ByteString spelledAs(ByteString part, ByteString held) {
+    return held;
+  }
 }

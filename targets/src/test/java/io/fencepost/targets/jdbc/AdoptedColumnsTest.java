@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.ChildMapping;
 import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.ComparedEntity;
 import java.util.List;
@@ -46,6 +47,23 @@ class AdoptedColumnsTest {
           .isThrownBy(() -> adopt(part, "{'risks':{'allergy':'nuts'}}"))
           .withMessageNotContainingAny("nuts", "bees");
     }
+  }
+
+  @Test
+  void anElementTakesTheValueOfTheRowThatSpellsItsKeyOtherwise() {
+    ChildMapping.Builder doses =
+        ChildMapping.newBuilder().setTable("doses").setKeyColumn("k").putFields("note", "note");
+    ColumnMapping mapping = MAPPING.toBuilder().putChildren("doses", doses.build()).build();
+    String row = json("{'doses':[{'k':%s,'note':'x'}]}");
+    ComparedEntity found =
+        ComparedEntity.newBuilder()
+            .setPart(ByteString.copyFromUtf8(json("{'doses':[{'k':1.5}]}")))
+            .setRow(ByteString.copyFromUtf8(row.formatted("1.500")))
+            .setRowAsSpelled(ByteString.copyFromUtf8(row.formatted("1.5")))
+            .build();
+
+    assertThat(new AdoptedColumns(mapping, List.of("doses.note")).partWithRow(found))
+        .contains(row.formatted("1.5"));
   }
 
   @Test

@@ -1,12 +1,9 @@
 package io.fencepost.targets.jdbc.children;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.protobuf.ByteString;
-import io.fencepost.targets.jdbc.values.Fields;
-import io.fencepost.targets.jdbc.values.RejectedValue;
-import io.fencepost.targets.jdbc.values.ValueForm;
 import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.fencepost.protocol.ColumnMapping;
 import io.fencepost.protocol.Finding;
 import io.fencepost.protocol.MappedList;
@@ -16,6 +13,9 @@ import io.fencepost.targets.jdbc.Inspector;
 import io.fencepost.targets.jdbc.Layout;
 import io.fencepost.targets.jdbc.Names;
 import io.fencepost.targets.jdbc.TableSql;
+import io.fencepost.targets.jdbc.values.Fields;
+import io.fencepost.targets.jdbc.values.RejectedValue;
+import io.fencepost.targets.jdbc.values.ValueForm;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
