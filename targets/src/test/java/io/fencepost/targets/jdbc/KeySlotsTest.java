@@ -6,6 +6,7 @@ import static io.fencepost.targets.KeepingKeys.trace;
 import static io.fencepost.targets.Ownership.assertApplies;
 import static io.fencepost.targets.TargetConformance.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Write;
@@ -15,7 +16,9 @@ import io.fencepost.targets.Owner;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -53,6 +56,33 @@ class KeySlotsTest extends OnEachServer implements KeepingKeys {
     assertThat(server.query("SELECT count(*) FROM " + table)).isEqualTo(rows);
     assertThat(server.query("SELECT slot FROM %s WHERE %s = %s".formatted(table, column, LIVE)))
         .containsExactly(slots.get(0).toString());
+  }
+
+  @Test
+  void aKeyIsRenewedAlthoughItsTransactionOffersItsSlotToAnother() throws SQLException {
+    Map<Integer, Integer> bySlot = new HashMap<>();
+    int other = 0;
+    Integer holder = null;
+    while (holder == null) {
+      other++;
+      holder = bySlot.put(KeySlots.slotsOf(trace(other)).findFirst().orElseThrow(), other);
+    }
+    Target target = used();
+    assertApplies(target, write("b", 2, 0).toBuilder().setKey(trace(holder)).build());
+    String slots = " WHERE slot >= %s AND slot < %s".formatted(KeySlots.FIRST_SLOT, KeySlots.SINCE);
+    server.executeAsAdmin("UPDATE %1$s SET %2$s = %2$s - 5".formatted(table, column) + slots);
+
+    target
+        .apply(
+            List.of(
+                write("b", 3, 2).toBuilder().setKey(trace(holder)).build(),
+                write("c", 4, 0).toBuilder().setKey(trace(other)).build()))
+        .join();
+
+    List<String> hours =
+        server.query("SELECT %s & %s FROM %s".formatted(column, LIVE, table) + slots);
+    assertThat(hours).hasSize(2);
+    assertThat(Long.parseLong(hours.get(0))).isCloseTo(Long.parseLong(hours.get(1)), within(1L));
   }
 
   @Test

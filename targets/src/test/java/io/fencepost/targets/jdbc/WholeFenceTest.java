@@ -22,8 +22,11 @@ import io.fencepost.targets.Usage;
 import io.fencepost.targets.jdbc.EventStatementsTest.Way;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -131,6 +134,23 @@ class WholeFenceTest extends OnEachServer {
         .containsExactly(APPLIED);
     assertThat(verdicts(target, repeated(onlyEvents("b", 9, 5, charge(9)))))
         .containsExactly(APPLIED);
+  }
+
+  /** A few of these have the same first slot, and either of them may have come to it first. */
+  @Test
+  void copiesThatMeetInOneSlotAllFollowTheirTokens() {
+    Target target = connectAs(owner, Way.READY_MADE.options);
+    Write[] firsts = forMany(n -> withPart("p" + n, 1, 0, "10"));
+    offer(target, Arrays.copyOfRange(firsts, 0, firsts.length / 2));
+    offer(target, Arrays.copyOfRange(firsts, firsts.length / 2, firsts.length));
+    offer(target, forMany(n -> withPart("p" + n, 2, 1, "20")));
+
+    assertThat(verdicts(target, forMany(n -> repeated(onlyEvents("p" + n, 3, 2, charge(3))))))
+        .containsOnly(APPLIED);
+  }
+
+  private static Write[] forMany(IntFunction<Write> write) {
+    return IntStream.range(0, 4_000).mapToObj(write).toArray(Write[]::new);
   }
 
   @Test

@@ -252,7 +252,8 @@ final class PostgresRows implements TableSql {
             List.of(rows.size() == 1, texts.isEmpty(), unchanged),
             form -> texts.isEmpty() ? updateSql(rows.size(), unchanged) : updateByTexts(unchanged));
     Step update = Step.of(sql, texts.isEmpty() ? List.of(json(rows, unchanged)) : texts);
-    Sql.queue(connection, update.under(FOR_TRIGGERS).counting(met -> check.check(met, rows.size())));
+    Sql.queue(
+        connection, update.under(FOR_TRIGGERS).counting(met -> check.check(met, rows.size())));
   }
 
   /** Its values and then its key. Empty if only JSON can carry one of them to the server. */
@@ -315,7 +316,11 @@ final class PostgresRows implements TableSql {
   private String updateSql(int rows, Set<Integer> unchanged) {
     return "UPDATE %s AS t SET %s FROM %s WHERE t.%s %s w.k"
         .formatted(
-            layout.table(), changes(unchanged, this::given), givenRows(rows), layout.key(), ofKeys("="));
+            layout.table(),
+            changes(unchanged, this::given),
+            givenRows(rows),
+            layout.key(),
+            ofKeys("="));
   }
 
   /** It spares the server a function and a join, which it would set up anew for each row. */
