@@ -189,6 +189,7 @@ that it is arithmetic or somebody else's.
 | [A rewind in slices](rewind-in-slices.md) | A large rewind holds a bounded part of its entities at a time |
 | [Slow or cut](slow-or-cut.md) | A leader moves only for a fault that most of its peers lack |
 | [The costs of format 10](costs-of-format-10.md) | The peak's tail lost nothing. The ward's loss has yet to be measured |
+| [The ward without shared statements](ward-without-sharing.md) | Fewer round trips and less work for the server, and what still stands in the way |
 | [Leads in format 10](leads-of-format-10.md) | What reading has suggested, and nobody has tried |
 | [The bugs, one by one](bugs/README.md) | A file for each bug that the reviews and the independent checks found |
 

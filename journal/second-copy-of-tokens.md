@@ -26,7 +26,7 @@ None of these was built, so there are no numbers.
 
 ## The cost
 
-Each transaction of such a database writes one more row for each of its entities, and takes at least one more round trip. Other databases pay nothing. The loss of throughput has not been timed.
+Each transaction of such a database writes one more row for each of its entities, and reads its slot first. Only an entity without a copy, or an isolation above `READ COMMITTED`, takes [round trips of its own](ward-without-sharing.md). Other databases pay nothing.
 
 ## What it cannot see
 

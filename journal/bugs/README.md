@@ -801,6 +801,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [A closed history was called whole](closed-history-was-called-whole.md)
 - [SD1. A word in a handler hid a swallowed error](SD1-word-in-a-handler.md)
 - [SD3. A stale second copy of a token parked a valid event](SD3-stale-copy-parks-a-valid-event.md)
+- [Two keys in one slot left a stale copy of a token](two-keys-in-one-slot.md)
 - [SD4. Handlers that followed the manual stopped their database](SD4-named-handler-stopped-its-database.md)
 - [SD5. An unguarded UPDATE whose row is right already is rejected](SD5-update-that-changes-nothing-is-rejected.md)
 - [SD6. A wait never ended behind a `read` that spelled the part anew](SD6-wait-never-ends-behind-a-read-that-respells.md)
