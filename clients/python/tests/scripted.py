@@ -38,6 +38,7 @@ class ScriptedTest(unittest.TestCase):
         self.ports: dict[str, list[int]] = defaultdict(list)
         self.keys: list[str | None] = []
         self.actors: dict[str, str | None] = {}
+        self.client_names: list[str | None] = []
         self.frozen: set[int] = set()
         self.ended = threading.Event()
         self.clock = self.enterContext(mock.patch("fencepost._timing.time"))
@@ -66,6 +67,8 @@ class ScriptedTest(unittest.TestCase):
         self.bodies[action].append(body)
         self.ports[action].append(port)
         self.actors[action] = request.headers.get("Fencepost-Actor")
+        if action == "lock":
+            self.client_names.append(request.headers.get("Fencepost-Client"))
         if action == "patch":
             self.keys.append(request.headers.get("Idempotency-Key"))
         steps = self.script[action]

@@ -58,6 +58,16 @@ class Outcomes(ScriptedTest):
         self.assertEqual([self.actors[kind] for kind in ("lock", "commit", "patch")], ["ann", "ann", "bob"])
         self.assertRaises(ValueError, self.client.get, "k", actor="a\nb")
 
+    def test_a_call_that_is_short_of_time_goes_to_the_back_under_the_same_name(self) -> None:
+        def timed_out() -> object:
+            self.clock.monotonic.return_value = 28
+            return refused("LOCK_TIMEOUT")
+
+        self.script.update(lock=[timed_out, grant(1)], commit=[saved(1)])
+        self.client.update("k", self.visit)
+        self.assertEqual([lock["wait_ms"] for lock in self.sent("lock") if lock["wait_ms"]], [28_000, 2_000])
+        self.assertEqual(len(set(self.client_names) - {None}), 1)
+
     def test_each_patch_has_one_key_for_all_its_copies(self) -> None:
         self.script["patch"] = [HANG_UP, saved(1)]
         self.client.patch("k", VISIT)

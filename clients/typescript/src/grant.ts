@@ -1,3 +1,4 @@
+import { isRefusal } from "./errors.js";
 import type { HttpRequest } from "./link.js";
 import { recordIn, type EntityRecord } from "./record.js";
 import type { Router } from "./router.js";
@@ -10,6 +11,31 @@ export interface LockTerms {
   readonly waitFor: readonly string[];
   readonly only: readonly string[] | undefined;
   readonly headers: Record<string, string>;
+}
+
+/**
+ * A call that is short of time goes to the back. Otherwise a long line would serve only calls that
+ * are about to time out.
+ */
+async function waitInLine<T>(
+  ask: (waitMs: () => number) => Promise<T>,
+  leaseMs: number,
+  scope: Scope,
+): Promise<T> {
+  const turnMs = Math.min(leaseMs, Math.floor(scope.timeoutMs / 4));
+  try {
+    return await ask(() => {
+      const leftMs = scope.remainingMs();
+      return leftMs > turnMs ? leftMs - turnMs : leftMs;
+    });
+  } catch (refusal) {
+    if (!isRefusal(refusal, "LOCK_TIMEOUT") || scope.isOver() || scope.remainingMs() > 2 * turnMs) {
+      throw refusal;
+    }
+    return ask(() => scope.remainingMs()).catch(() => {
+      throw scope.refusal(refusal);
+    });
+  }
 }
 
 /** One turn of an entity's lock, from its arrival to its commit or release. */
@@ -39,7 +65,7 @@ export class Grant<Parts extends object> {
         {
           kind: "lock",
           nextCopy: () => ({
-            headers,
+            headers: { ...headers, "fencepost-client": router.clientName },
             ...post(path, "lock", {
               lease_ms: leaseMs,
               wait_ms: waitMs(),
@@ -58,7 +84,7 @@ export class Grant<Parts extends object> {
         },
         scope,
       );
-    const inLine = ask(() => scope.remainingMs());
+    const inLine = waitInLine(ask, leaseMs, scope);
     // To give that request up would lose its place in line. But its connection may have died in
     // silence, and a lock that is free shows it.
     const ifFree = async () => {

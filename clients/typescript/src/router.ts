@@ -39,6 +39,7 @@ export class Router {
   #turn: number;
   readonly patienceMs: number;
   readonly keys = new MadeUpKeys();
+  readonly clientName = crypto.randomUUID();
 
   constructor(origins: readonly string[], silenceMs: number, dispatcher?: object) {
     this.#links = origins.map((origin) => new Link(origin, silenceMs, dispatcher));

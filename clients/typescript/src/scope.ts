@@ -22,6 +22,7 @@ function callsOf(signal: AbortSignal): Set<Scope> {
 }
 
 interface Limits {
+  readonly timeoutMs: number;
   readonly deadlineMs: number;
   readonly wallDeadlineMs: number;
   readonly signal: AbortSignal | undefined;
@@ -44,7 +45,8 @@ export class Scope {
   static begin(timeoutMs: number, signal?: AbortSignal): Scope {
     const deadlineMs = performance.now() + timeoutMs;
     const wallDeadlineMs = Date.now() + LONGEST_CALL_MS;
-    const call = new Scope({ deadlineMs, wallDeadlineMs, signal }, signal && callsOf(signal));
+    const limits = { timeoutMs, deadlineMs, wallDeadlineMs, signal };
+    const call = new Scope(limits, signal && callsOf(signal));
     call.#timer = setTimeout(() => call.end(TIMED_OUT), timeoutMs);
     if (signal?.aborted) {
       call.end(signal.reason);
@@ -69,6 +71,10 @@ export class Scope {
     const controller = new AbortController();
     this.onEnd(() => controller.abort(this.#ending?.reason));
     return controller.signal;
+  }
+
+  get timeoutMs(): number {
+    return this.#limits.timeoutMs;
   }
 
   remainingMs(): number {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, it, mock } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { UnknownOutcomeError, UnknownPartError } from "@fencepost/client";
 import { assertRefused, connect, direct, newKey } from "./support/clients.js";
 import { visit, VISIT, visitsOf } from "./support/clients.js";
@@ -40,11 +41,14 @@ const SPOILERS = {
   "becomes a gateway's success": async () => Buffer.from(`${BAD_GATEWAY}`.replace("502", "200")),
 };
 
-function always(status: number, body: object): Rule {
+function refusal(status: number, body: object): Buffer {
   const json = JSON.stringify(body);
   const head = `HTTP/1.1 ${status} X\r\ncontent-type: application/json\r\ncontent-length: ${json.length}`;
-  return async (request) =>
-    request.kind === "patch" ? Buffer.from(`${head}\r\n\r\n${json}`) : request.forward();
+  return Buffer.from(`${head}\r\n\r\n${json}`);
+}
+
+function always(status: number, body: object): Rule {
+  return async (request) => (request.kind === "patch" ? refusal(status, body) : request.forward());
 }
 
 describe("outcomes", { concurrency: true }, () => {
@@ -298,6 +302,23 @@ describe("outcomes", { concurrency: true }, () => {
     abort.abort();
     await assertRefused(call, "ABORTED");
     assert.equal(inLine.length, 1);
+  });
+
+  it("goes to the back of the line when it is short of time, under the same name", async (t) => {
+    const timedOut = refusal(409, { outcome: "refused", code: "LOCK_TIMEOUT" });
+    const proxies = await Proxies.start(t, async (request) => {
+      if (request.kind === "lock" && request.index === 0) {
+        return sleep(10_000, timedOut);
+      }
+      return request.forward();
+    });
+    const client = connect(proxies.urls, { silenceMs: 60_000, timeoutMs: 20_000, leaseMs: 5_000 });
+    assert.ok((await client.update(newKey(), visit)).changed);
+
+    const locks = proxies.exchanges.filter(({ kind }) => kind === "lock");
+    const names = new Set(locks.map(({ head }) => /fencepost-client: (.+)/i.exec(head)?.[1]));
+    assert.ok(JSON.parse(locks[0]?.body ?? "").wait_ms <= 15_000);
+    assert.ok(names.size === 1 && !names.has(undefined));
   });
 
   it("leaves a frozen node though no single call outlasts the silence", async (t) => {

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import secrets
 from collections.abc import Callable, Sequence
 from typing import Literal, TypeVar
 
@@ -41,6 +42,7 @@ class Router:
         self._turn = random.randrange(len(links))
         self._budget = RetryBudget()
         self.keys = MadeUpKeys()
+        self.client_name = secrets.token_hex(8)
         self.patience_seconds = _PATIENCE_IN_SILENCES * silence_seconds
 
     async def send(

@@ -10,6 +10,7 @@ _LONGEST_CALL_SECONDS = 3600
 
 class Deadline:
     def __init__(self, timeout_ms: int) -> None:
+        self.timeout_ms = timeout_ms
         self._end = time.monotonic() + timeout_ms / 1000
         self._wall_end = time.time() + _LONGEST_CALL_SECONDS
 

@@ -106,7 +106,7 @@ class Update:
     async def _acquire(self) -> Grant:
         # To give a request up would lose its place in line. But its connection may have died in
         # silence, and a lock that is free shows it.
-        in_line = asyncio.create_task(self._ask(self.deadline.millis_left))
+        in_line = asyncio.create_task(self._wait_in_line())
         if_free = asyncio.create_task(self._ask_now_and_then())
         try:
             await asyncio.wait([in_line, if_free], return_when=asyncio.FIRST_COMPLETED)
@@ -114,6 +114,24 @@ class Update:
         finally:
             in_line.cancel()
             if_free.cancel()
+
+    async def _wait_in_line(self) -> Grant:
+        """A call that is short of time goes to the back, or a long line would serve only calls that are about to time out."""
+        turn_ms = min(self.lease_ms, self.deadline.timeout_ms // 4)
+
+        def wait_ms() -> int:
+            left = self.deadline.millis_left()
+            return left - turn_ms if left > turn_ms else left
+
+        try:
+            return await self._ask(wait_ms)
+        except RefusedError as refusal:
+            if refusal.code != "LOCK_TIMEOUT" or not 0 < self.deadline.millis_left() <= 2 * turn_ms:
+                raise
+            try:
+                return await self._ask(self.deadline.millis_left)
+            except RefusedError:
+                raise refusal from None
 
     async def _ask_now_and_then(self) -> Grant:
         pause = self.background.router.patience_seconds
@@ -129,9 +147,10 @@ class Update:
             terms["wait_for"] = self.wait_for
         if self.only is not None:
             terms["only"] = self.only
+        headers = {**self.headers, "Fencepost-Client": self.background.router.client_name}
 
         def next_copy() -> Copy:
-            return post(self.path, "lock", {**terms, "wait_ms": wait_ms()}, self.headers)
+            return post(self.path, "lock", {**terms, "wait_ms": wait_ms()}, headers)
 
         return await self.background.router.send("lock", next_copy, _grant_in, self.deadline)
 

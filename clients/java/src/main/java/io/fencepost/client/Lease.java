@@ -39,15 +39,13 @@ final class Lease {
   }
 
   /** A Lock that the leader drops soon after its last caller has given up, even a frozen one. */
-  static Request.Builder lock(Options options, long remainingNanos, int callers, boolean ahead) {
-    long waitMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, remainingNanos)) + 1;
-    Lock.Builder lock =
-        Lock.newBuilder()
-            .setLeaseMs((int) options.lease().toMillis())
-            .setWaitMs((int) Math.min(waitMillis, Limits.MAX_WAIT_MILLIS))
-            .setCallers(callers)
-            .addAllWaitFor(options.lockAfterDelivery())
-            .setAhead(ahead);
+  static Request.Builder lock(Operation<?> caller, long waitNanos, Lock.Builder lock) {
+    Options options = caller.options;
+    long waitMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, waitNanos)) + 1;
+    lock.setLeaseMs((int) options.lease().toMillis())
+        .setWaitMs((int) Math.min(waitMillis, Limits.MAX_WAIT_MILLIS))
+        .setClient(options.autoRenew() ? caller.session.clientId() : 0)
+        .addAllWaitFor(options.lockAfterDelivery());
     options.ifOnly(lock::setOnly);
     return Request.newBuilder().setAllowUnknownParts(true).setActor(options.actor()).setLock(lock);
   }

@@ -3,6 +3,7 @@ package io.fencepost.client;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Granted;
 import io.fencepost.protocol.Limits;
+import io.fencepost.protocol.Lock;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import java.time.Duration;
@@ -42,11 +43,15 @@ final class LocalWaiters {
       @Nullable List<String> only,
       String actor) {
     static Key of(UpdateOperation caller) {
+      return of(caller, caller.worksAhead());
+    }
+
+    static Key of(UpdateOperation caller, boolean ahead) {
       return new Key(
           caller.entity,
           caller.options.lease(),
           caller.options.autoRenew(),
-          caller.worksAhead(),
+          ahead,
           caller.options.lockAfterDelivery(),
           caller.options.only(),
           caller.options.actor());
@@ -61,7 +66,12 @@ final class LocalWaiters {
     return ++callersBegun;
   }
 
+  /** While this client is too slow for previews, a new caller shares the grant of a rerun. */
   void join(UpdateOperation caller) {
+    Line reruns = caller.worksAhead() ? lines.get(Key.of(caller, /* ahead= */ false)) : null;
+    if (reruns != null && reruns.waiting.next().wasHeldUp()) {
+      caller.lockFirstFromNowOn();
+    }
     Line line = lines.computeIfAbsent(Key.of(caller), Line::new);
     line.waiting.addLast(caller);
     line.requestLock();
@@ -96,7 +106,7 @@ final class LocalWaiters {
 
   private final class Line {
     private final Key key;
-    private final Deque<UpdateOperation> waiting = new ArrayDeque<>(2);
+    private final CallerQueue waiting = new CallerQueue();
     private @Nullable RetryingRequest lock;
     private long begunBeforeLock;
 
@@ -112,7 +122,7 @@ final class LocalWaiters {
         lock =
             new RetryingRequest(
                     router, key.entity(), route -> nextCopy(), this::granted, this::failed)
-                .asNewWork(this::remainingNanos);
+                .asNewWork(() -> waiting.longest(Operation::remainingNanos));
         lock.dispatch();
       }
     }
@@ -120,12 +130,13 @@ final class LocalWaiters {
     private Request.Builder nextCopy() {
       // Only the latest copy's answer is ever heard.
       begunBeforeLock = callersBegun;
-      int callers = Math.min(waiting.size(), Limits.MAX_TURN_UPDATES);
-      return Lease.lock(waiting.getFirst().options, remainingNanos(), callers, key.ahead());
-    }
-
-    private long remainingNanos() {
-      return Math.max(waiting.getFirst().remainingNanos(), waiting.getLast().remainingNanos());
+      UpdateOperation next = waiting.next();
+      Lock.Builder kind =
+          Lock.newBuilder()
+              .setCallers(Math.min(waiting.size(), Limits.MAX_TURN_UPDATES))
+              .setAhead(key.ahead())
+              .setRerun(next.isRerun());
+      return Lease.lock(next, waiting.longest(Operation::waitNanos), kind);
     }
 
     private void granted(Response response) {
@@ -138,10 +149,10 @@ final class LocalWaiters {
 
     private Deque<UpdateOperation> takeTurn(int tokens) {
       Deque<UpdateOperation> callers = new ArrayDeque<>(Math.min(tokens, waiting.size()));
-      callers.add(waiting.removeFirst());
+      callers.add(waiting.removeNext());
       if (!callers.getFirst().runsAlone()) {
-        while (callers.size() < tokens && !waiting.isEmpty() && !waiting.getFirst().runsAlone()) {
-          callers.add(waiting.removeFirst());
+        while (callers.size() < tokens && !waiting.isEmpty() && !waiting.next().runsAlone()) {
+          callers.add(waiting.removeNext());
         }
       }
       return callers;
@@ -151,9 +162,7 @@ final class LocalWaiters {
       lock = null;
       // Each caller has a timeout of its own, and those who are still here have time left.
       if (!failure.isRefusal(Code.LOCK_TIMEOUT)) {
-        List<UpdateOperation> all = List.copyOf(waiting);
-        waiting.clear();
-        all.forEach(caller -> refuse(caller, failure));
+        waiting.removeAll().forEach(caller -> refuse(caller, failure));
       }
       requestLock();
     }

@@ -2,6 +2,7 @@ package io.fencepost.client;
 
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Granted;
+import io.fencepost.protocol.Lock;
 import io.fencepost.protocol.Response;
 import java.util.concurrent.Executor;
 
@@ -35,7 +36,7 @@ final class LockOperation extends Operation<Grant> {
     return new RetryingRequest(
             session.router(),
             entity,
-            route -> Lease.lock(options, remainingNanos(), /* callers= */ 0, /* ahead= */ false),
+            route -> Lease.lock(this, waitNanos(), Lock.newBuilder()),
             this::granted,
             this::failed)
         .asNewWork(this::remainingNanos);

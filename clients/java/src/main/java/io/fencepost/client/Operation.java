@@ -58,6 +58,24 @@ abstract class Operation<T> {
     return deadlineNanos - session.loop().nanos();
   }
 
+  /**
+   * Whether a turn would come too late to be of much use. Such a call goes to the back. Otherwise
+   * each turn of a long line would go to a call that is about to time out, and none would be saved.
+   */
+  final boolean isShortOfTime() {
+    return remainingNanos() <= turnNanos();
+  }
+
+  /** For how long it may keep the place in line that it takes now. */
+  final long waitNanos() {
+    long nanos = remainingNanos();
+    return nanos > turnNanos() ? nanos - turnNanos() : nanos;
+  }
+
+  private long turnNanos() {
+    return Math.min(options.lease().toNanos(), options.timeout().toNanos() / 4);
+  }
+
   final void start() {
     timeout = session.router().timers().create(this::giveUp);
     timeout.setAt(deadlineNanos);

@@ -47,6 +47,10 @@ final class Session {
     return lines;
   }
 
+  long clientId() {
+    return clientId;
+  }
+
   WriteId newWriteId(long bornMillis) {
     return WriteId.newBuilder()
         .setBornMs(bornMillis)

@@ -71,6 +71,7 @@ final class Commits {
       call.fail(Outcomes.TOO_OLD);
     } else {
       reign.counts().setFencedCommits(reign.counts().getFencedCommits() + 1);
+      previews.cameLate(call.entity());
       refuseForGood(call, grants.fenced(identity.getToken()));
     }
   }

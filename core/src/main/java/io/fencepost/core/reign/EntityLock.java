@@ -1,6 +1,5 @@
 package io.fencepost.core.reign;
 
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class EntityLock {
   final String entity;
 
-  /** In order of arrival. */
-  final LinkedHashSet<Waiter> waiters = new LinkedHashSet<>();
+  final WaitingLine waiters = new WaitingLine();
 
   /** The leader's own turns, which come before all waiters. */
   List<Consumer<EntityLock>> ownTurns = List.of();
@@ -27,11 +25,13 @@ final class EntityLock {
    */
   final AcceptedWrites accepted = new AcceptedWrites();
 
+  /** Its previews last longer than the shard's usual ones while its callers are slow. */
+  int lapseDoublings;
+
+  /** Since its last preview left. */
+  boolean hadLateCommit;
+
   EntityLock(String entity) {
     this.entity = entity;
-  }
-
-  @Nullable Waiter firstWaiter() {
-    return waiters.isEmpty() ? null : waiters.iterator().next();
   }
 }

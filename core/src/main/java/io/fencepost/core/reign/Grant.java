@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Grant {
   final EntityLock lock;
+  final long client;
   final long token;
   final int tokens;
   final int leaseMillis;
@@ -37,6 +38,7 @@ final class Grant {
 
   Grant(
       EntityLock lock,
+      long client,
       long token,
       int tokens,
       int leaseMillis,
@@ -45,6 +47,7 @@ final class Grant {
       boolean isPreview) {
     this.isPreview = isPreview;
     this.lock = lock;
+    this.client = client;
     this.token = token;
     this.tokens = tokens;
     this.leaseMillis = leaseMillis;

@@ -136,7 +136,8 @@ final class Grants implements Turns {
     int wanted = asked.getLeaseMs() == 0 ? Limits.DEFAULT_LEASE_MILLIS : asked.getLeaseMs();
     int leaseMillis = Math.min(wanted, reign.settings().maxHoldMillis());
     long nowNanos = reign.ports().nanoClock().getAsLong();
-    Grant grant = new Grant(lock, token, tokens, leaseMillis, nowNanos, record, isPreview);
+    Grant grant =
+        new Grant(lock, waiter.client(), token, tokens, leaseMillis, nowNanos, record, isPreview);
     lock.grant = grant;
     startLease(grant, leaseMillis);
     if (isPreview) {
@@ -181,6 +182,7 @@ final class Grants implements Turns {
 
   void expire(Grant grant) {
     reign.counts().setExpiredLeases(reign.counts().getExpiredLeases() + 1);
+    reign.locks().leaseRanOut(grant);
     revoke(grant);
   }
 }

@@ -9,18 +9,18 @@ import io.fencepost.protocol.BusyEntity;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who has each entity's lock, and who is next: first come, first served. It lives in the leader's
+ * Who has each entity's lock, and who is next in its {@link WaitingLine}. It lives in the leader's
  * memory only, so a new reign voids every grant. Waiting costs a place in a list and a timer.
  */
 final class LockTable {
@@ -37,6 +37,9 @@ final class LockTable {
   static final Failure GONE =
       Failures.ofThisCopy(Code.BUSY, "The connection closed while the request waited.");
 
+  private static final Failure SILENT =
+      Failures.ofThisCopy(Code.BUSY, "Another lease of this client has run out. Ask again.");
+
   private record Ended(EntityLock lock, long entry) {}
 
   private final Map<String, EntityLock> locks = new HashMap<>();
@@ -44,6 +47,7 @@ final class LockTable {
   private final Settings settings;
   private final Share share;
   private final Timers timers;
+  private final LongSupplier nanoClock;
   private final Function<Waiter, Turns> turnsFor;
   private final Consumer<Grant> previewIsWaitedFor;
   private int waiters;
@@ -59,7 +63,12 @@ final class LockTable {
     this.settings = settings;
     this.share = share;
     this.timers = timers;
+    nanoClock = timers.nanoClock();
     this.turnsFor = turnsFor;
+  }
+
+  @Nullable EntityLock lockOf(String entity) {
+    return locks.get(entity);
   }
 
   /** The entity's grant or preview with this token, if that is open or its commit in flight. */
@@ -123,7 +132,7 @@ final class LockTable {
     if (lock == null) {
       return;
     }
-    for (Waiter waiter : lock.waiters) {
+    for (Waiter waiter : lock.waiters.all()) {
       if (waiter.call.request().getId() == cancel.request().getId()
           && waiter.call.caller().equals(cancel.caller())
           && !waiter.isPatch()) {
@@ -142,6 +151,7 @@ final class LockTable {
    */
   void passOn(EntityLock lock, long entry) {
     lock.grant = null;
+    lock.waiters.turnEnded(nanoClock);
     ended.add(new Ended(lock, entry));
     // A turn may end as it begins, thousands of times in a row. The outermost call does them all.
     if (ended.size() == 1) {
@@ -151,13 +161,13 @@ final class LockTable {
     }
   }
 
-  /** The first waiter, once those who have gone are dropped. It stays in the queue. */
+  /** The next waiter, once those who have gone are dropped. It stays in the queue. */
   @Nullable Waiter peek(EntityLock lock) {
-    Waiter first = lock.firstWaiter();
+    Waiter first = lock.waiters.next(nanoClock);
     while (first != null && first.call.caller().isGone()) {
       leave(lock, first);
       drop(first, GONE);
-      first = lock.firstWaiter();
+      first = lock.waiters.next(nanoClock);
     }
     return first;
   }
@@ -171,10 +181,25 @@ final class LockTable {
     }
   }
 
+  /** Drops the other waiters of the silent client. If it lives, it asks again. */
+  void leaseRanOut(Grant grant) {
+    EntityLock lock = grant.lock;
+    lock.waiters.leaseRanOut(nanoClock);
+    if (grant.client == 0) {
+      return;
+    }
+    for (Waiter waiter : lock.waiters.all()) {
+      if (waiter.client() == grant.client) {
+        leave(lock, waiter);
+        drop(waiter, SILENT);
+      }
+    }
+  }
+
   /** Frees the places of all waiters who have gone, wherever they stand. */
   void dropGone() {
     for (EntityLock lock : contended()) {
-      for (Waiter waiter : new ArrayList<>(lock.waiters)) {
+      for (Waiter waiter : lock.waiters.all()) {
         if (waiter.call.caller().isGone()) {
           leave(lock, waiter);
           drop(waiter, GONE);
@@ -185,7 +210,7 @@ final class LockTable {
 
   void end() {
     for (EntityLock lock : locks.values()) {
-      lock.waiters.forEach(waiter -> waiter.call.fail(Failures.NOT_LEADER));
+      lock.waiters.all().forEach(waiter -> waiter.call.fail(Failures.NOT_LEADER));
     }
   }
 
@@ -200,7 +225,7 @@ final class LockTable {
   long longestWaitMillis() {
     long longest = 0;
     for (EntityLock lock : contended()) {
-      Waiter first = lock.firstWaiter();
+      Waiter first = lock.waiters.oldest();
       if (first != null && first.patience != null) {
         longest = Math.max(longest, first.waitMillis() - timers.millisUntil(first.patience));
       }
@@ -258,11 +283,14 @@ final class LockTable {
     if (lock.accepted.isEmpty() || (turns.worksAhead() && lock.accepted.hasRoom())) {
       leave(lock, next);
       begin(turns, lock, next, entry >= next.firstLaterEntry);
+    } else {
+      lock.waiters.waitFor(next, nanoClock);
     }
   }
 
-  private static void begin(Turns turns, EntityLock lock, Waiter waiter, boolean confirmed) {
+  private void begin(Turns turns, EntityLock lock, Waiter waiter, boolean confirmed) {
     lock.holder = waiter.call.origin();
+    lock.waiters.turnBegan(waiter, nanoClock);
     turns.begin(lock, waiter, confirmed);
   }
 

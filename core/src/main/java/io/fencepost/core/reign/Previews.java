@@ -16,8 +16,13 @@ import java.util.Queue;
  * only while it is open, so that commit is saved only if the very record that it saw was saved.
  */
 final class Previews implements Turns {
-  /** While others wait, a preview stays open for this many times as long as previews usually do. */
+  /** While others wait, a preview stays open for this many times as long as the median one. */
   private static final int TURNAROUNDS_TO_LAPSE = 8;
+
+  /** Each preview moves the estimate of the median by this factor. */
+  private static final double STEP = 1 + 1.0 / 64;
+
+  private static final int MAX_DOUBLINGS = 6;
 
   private static final int MAX_READS_IN_FLIGHT = 2;
 
@@ -28,7 +33,9 @@ final class Previews implements Turns {
   private final Queue<Wanted> gathered = new ArrayDeque<>();
   private List<Wanted> toRead = new ArrayList<>();
   private int begun;
-  private double turnaroundNanos;
+
+  /** By a mean it would grow with a few slow callers, until their previews no longer lapsed. */
+  private double usualLapseMillis = Limits.LEAST_PREVIEW_MILLIS;
 
   Previews(Context reign, Grants grants, ReadAhead readAhead) {
     this.reign = reign;
@@ -112,7 +119,25 @@ final class Previews implements Turns {
 
   /** Its commit has been accepted. */
   void used(Grant preview) {
-    turnaroundNanos += (ageNanos(preview) - turnaroundNanos) / 256;
+    double millis = ageNanos(preview) / 1e6;
+    usualLapseMillis =
+        TURNAROUNDS_TO_LAPSE * millis > usualLapseMillis
+            ? usualLapseMillis * STEP
+            : Math.max(Limits.LEAST_PREVIEW_MILLIS, usualLapseMillis / STEP);
+    if (preview.lock.lapseDoublings > 0 && 4 * millis < lapseMillis(preview.lock)) {
+      preview.lock.lapseDoublings--;
+    }
+  }
+
+  /**
+   * A commit has come after its turn, so its caller was slow and not frozen. If most of an entity's
+   * callers are, lapses would only take the time that their reruns need.
+   */
+  void cameLate(String entity) {
+    EntityLock lock = reign.locks().lockOf(entity);
+    if (lock != null) {
+      lock.hadLateCommit = true;
+    }
   }
 
   /** Alone, a preview lasts as a grant does. One that others wait behind must be used soon. */
@@ -124,6 +149,10 @@ final class Previews implements Turns {
   }
 
   private void offer(EntityLock lock, Waiter waiter, Shown record) {
+    if (lock.hadLateCommit) {
+      lock.hadLateCommit = false;
+      lock.lapseDoublings = Math.min(lock.lapseDoublings + 1, MAX_DOUBLINGS);
+    }
     Grant preview = grants.offer(lock, waiter, record, /* isPreview= */ true);
     if (preview != null && !lock.waiters.isEmpty()) {
       waitedFor(preview);
@@ -149,9 +178,11 @@ final class Previews implements Turns {
   }
 
   private long millisLeft(Grant preview) {
-    double mostMillis =
-        Math.max(Limits.LEAST_PREVIEW_MILLIS, TURNAROUNDS_TO_LAPSE * turnaroundNanos / 1e6);
-    return (long) Math.ceil(mostMillis - ageNanos(preview) / 1e6);
+    return (long) Math.ceil(lapseMillis(preview.lock) - ageNanos(preview) / 1e6);
+  }
+
+  private double lapseMillis(EntityLock lock) {
+    return usualLapseMillis * (1 << lock.lapseDoublings);
   }
 
   private long ageNanos(Grant preview) {

@@ -13,6 +13,9 @@ final class Waiter {
   /** Log entries from this one on were proposed after it arrived. */
   final long firstLaterEntry;
 
+  /** In its {@link WaitingLine}. */
+  long place;
+
   /** Set if it had to queue. */
   Timers.@Nullable Timer patience;
 
@@ -34,6 +37,15 @@ final class Waiter {
 
   boolean isPatch() {
     return call.request().hasPatch();
+  }
+
+  /** It is 0 unless the client renews its leases, and has named itself. */
+  long client() {
+    return call.request().getLock().getClient();
+  }
+
+  boolean isRerun() {
+    return call.request().getLock().getRerun();
   }
 
   boolean waitsForDelivery() {

@@ -3,6 +3,7 @@ package io.fencepost.node.http;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.hash.Hashing;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.RequestHeaders;
@@ -72,7 +73,7 @@ public final class EntityRequests {
     switch (path.action().get()) {
       case "lock" ->
           request.setLock(
-              lock(withFlag(request, body, "lease_ms", "wait_ms", "wait_for", Body.ONLY)));
+              lock(headers, withFlag(request, body, "lease_ms", "wait_ms", "wait_for", Body.ONLY)));
       case "commit" -> {
         Body commit = Body.parse(body, "token", "parts", "events", "wait_for", "wait_ms");
         return write(request.setCommit(commit(commit)), commit);
@@ -149,8 +150,12 @@ public final class EntityRequests {
     return body;
   }
 
-  private static Lock lock(Body body) {
+  private static Lock lock(RequestHeaders headers, Body body) {
     Lock.Builder lock = Lock.newBuilder().addAllWaitFor(body.waitedFor());
+    header(headers, "Fencepost-Client")
+        .filter(name -> !name.isEmpty())
+        .map(name -> Hashing.farmHashFingerprint64().hashUnencodedChars(name).asLong())
+        .ifPresent(lock::setClient);
     body.number("lease_ms", Limits.MIN_LEASE_MILLIS, Limits.MAX_LEASE_MILLIS)
         .ifPresent(millis -> lock.setLeaseMs((int) millis));
     body.number("wait_ms", 0, Limits.MAX_WAIT_MILLIS)

@@ -1,10 +1,12 @@
 package io.fencepost.node.routing;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import io.grpc.Status;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -20,10 +22,17 @@ final class PassedOnLocks {
 
   private static final Runnable WITHDRAWN = PassedOnLocks::releaseNothing;
 
-  private final Map<Long, CompletableFuture<Response>> waiting = new ConcurrentHashMap<>();
+  private record Copy(String node, CompletableFuture<Response> answer) {
+    void drop() {
+      answer.completeExceptionally(Status.CANCELLED.asException());
+    }
+  }
+
+  private final Map<Long, Copy> waiting = new ConcurrentHashMap<>();
   private final Map<Long, Runnable> releases =
       CacheBuilder.newBuilder().maximumSize(REMEMBERED_COPIES).<Long, Runnable>build().asMap();
   private final Consumer<Request> leader;
+  private volatile Set<String> reachable = Set.of();
 
   /**
    * @param leader gets the release of a grant that nobody will hear of
@@ -41,10 +50,11 @@ final class PassedOnLocks {
   /** The answer fails if the copy is withdrawn while it waits. */
   void track(Request lock, CompletableFuture<Response> answer) {
     long id = lock.getId();
-    waiting.put(id, answer);
+    Copy copy = new Copy(lock.getPassedOnBy(), answer);
+    waiting.put(id, copy);
     answer.whenComplete(
         (response, failure) -> {
-          waiting.remove(id, answer);
+          waiting.remove(id, copy);
           if (response != null && response.hasGranted()) {
             granted(id, releaseOf(lock.getEntity(), response));
           }
@@ -56,9 +66,21 @@ final class PassedOnLocks {
     if (release != null) {
       release.run();
     }
-    CompletableFuture<Response> answer = waiting.get(id);
-    if (answer != null) {
-      answer.completeExceptionally(Status.CANCELLED.asException());
+    Copy copy = waiting.get(id);
+    if (copy != null) {
+      copy.drop();
+    }
+  }
+
+  /**
+   * These nodes answer now. The copies of one that has just fallen silent stop waiting, or each
+   * would be granted for a whole lease. If it lives, it sends new ones.
+   */
+  void reach(Set<String> nodes) {
+    Set<String> silent = Sets.difference(reachable, nodes);
+    reachable = nodes;
+    if (!silent.isEmpty()) {
+      waiting.values().stream().filter(copy -> silent.contains(copy.node())).forEach(Copy::drop);
     }
   }
 

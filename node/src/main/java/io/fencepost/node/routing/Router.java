@@ -66,6 +66,7 @@ public final class Router implements AutoCloseable {
     Router router = new Router(charter, self, shards, peers, sampler);
     router.directory.whenHealthChanges(shards.health()::hear);
     router.directory.whenPeerAnswers(shards.health()::dateNewsOf);
+    router.directory.watch(() -> router.passedOnLocks.reach(router.directory.view().reachable()));
     router.directory.start();
     return router;
   }
@@ -227,13 +228,14 @@ public final class Router implements AutoCloseable {
     return answer;
   }
 
-  private static Request passedOn(Request request, String callerName) {
+  private Request passedOn(Request request, String callerName) {
     if (!request.hasLock() && !request.hasCancel()) {
       return request;
     }
     String earlier = request.getPassedOnFor();
     return request.toBuilder()
         .setPassedOnFor(earlier.isEmpty() ? callerName : earlier + " via " + callerName)
+        .setPassedOnBy(self.getName())
         .build();
   }
 

@@ -115,6 +115,7 @@ paths:
     post:
       operationId: lock
       summary: Wait for the entity's lock, first come, first served. A waiter that disconnects is dropped.
+      parameters: [$ref: "#/components/parameters/Client"]
       requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/Lock" } } } }
       responses:
         "200":
@@ -290,6 +291,11 @@ components:
       in: header
       description: For whom the caller says that it acts, in at most 256 bytes of UTF-8. A write's statements get it as `:actor`, and the access log notes it.
       schema: { type: string, maxLength: 256 }
+    Client:
+      name: Fencepost-Client
+      in: header
+      description: A name of this one process, for a caller that renews its leases. When one runs out all the same, the entity's other waiters with that name get `BUSY`.
+      schema: { type: string }
     AllowUnknownParts:
       name: allow_unknown_parts
       in: query

@@ -84,6 +84,18 @@ class EntityRequestsTest {
   }
 
   @Test
+  void aLockMayNameItsClient() {
+    assertThat(clientOf("a")).isEqualTo(clientOf("a")).isNotIn(0L, clientOf("b"));
+    assertThat(clientOf("")).isZero();
+  }
+
+  private static long clientOf(String name) {
+    RequestHeaders headers = RequestHeaders.of(HttpMethod.POST, "/", "fencepost-client", name);
+    EntityCall call = EntityRequests.parse("/v1/entities/a/lock", headers, "{}".getBytes(UTF_8));
+    return call.request().getLock().getClient();
+  }
+
+  @Test
   void tellsAnUnknownPathFromAWrongMethod() {
     assertProblem("UNKNOWN_PATH", () -> get("patient/42"));
     assertProblem("METHOD_NOT_ALLOWED", () -> get("a/lock"));

@@ -7,6 +7,7 @@ import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -48,9 +49,33 @@ class PassedOnLocksTest {
     assertThat(released).isEmpty();
   }
 
+  @Test
+  void theCopiesOfANodeStopWaitingWhenItFallsSilent() {
+    locks.reach(Set.of("a", "b"));
+    CompletableFuture<Response> frozen = copy(1, "a");
+    CompletableFuture<Response> healthy = copy(2, "b");
+    locks.reach(Set.of("b"));
+
+    assertThat(frozen).isCompletedExceptionally();
+    assertThat(healthy).isNotDone();
+  }
+
+  @Test
+  void aNodeThatSendsCopiesIsServedAlthoughItCannotBeAsked() {
+    locks.reach(Set.of("b"));
+    CompletableFuture<Response> oneWay = copy(1, "a");
+    locks.reach(Set.of("b", "c"));
+
+    assertThat(oneWay).isNotDone();
+  }
+
   private CompletableFuture<Response> copy(long id) {
+    return copy(id, "");
+  }
+
+  private CompletableFuture<Response> copy(long id, String node) {
     CompletableFuture<Response> answer = new CompletableFuture<>();
-    locks.track(Request.newBuilder().setId(id).build(), answer);
+    locks.track(Request.newBuilder().setId(id).setPassedOnBy(node).build(), answer);
     return answer;
   }
 

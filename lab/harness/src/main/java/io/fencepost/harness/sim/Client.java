@@ -103,6 +103,9 @@ final class Client {
             .setWaitMs(waitMillis())
             .setCallers(world.oneOf(0, 0, 1, 5))
             .setAhead(worksAhead && world.chance(0.8));
+    if (worksAhead) {
+      lock.setRerun(lock.getCallers() == 1).setClient(number % 3);
+    }
     if (hasEvents && world.chance(0.25)) {
       lock.addAllWaitFor(someDatabases());
     }

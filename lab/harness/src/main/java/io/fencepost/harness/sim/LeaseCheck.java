@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Within a reign, and by its leader's clock: grants go out first come, first served, and each lasts
- * as long as its holder was told. A preview may lapse before that, but not at once. Only a caller
- * that waits for delivery may be overtaken.
+ * as long as its holder was told. A preview may lapse before that, but not at once. Only a rerun,
+ * or a caller that waits for delivery, may be overtaken.
  */
 final class LeaseCheck {
   private static final long NANOS_PER_MILLI = 1_000_000;
@@ -109,11 +109,12 @@ final class LeaseCheck {
     if (latestServed.merge(
             new Place(exchange.reign(), exchange.entity()), exchange.order(), Math::max)
         > exchange.order()) {
+      boolean awaits = exchange.request().getLock().getWaitForCount() > 0;
       Rule.LOCKS.require(
-          exchange.request().getLock().getWaitForCount() > 0,
+          awaits || exchange.request().getLock().getRerun(),
           "a waiter for %s was overtaken",
           exchange.entity());
-      world.saw(Sighting.AWAITED_ASIDE);
+      world.saw(awaits ? Sighting.AWAITED_ASIDE : Sighting.RERUN_OVERTAKEN);
     }
     if (before == null) {
       return;
