@@ -806,3 +806,6 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [SD5. An unguarded UPDATE whose row is right already is rejected](SD5-update-that-changes-nothing-is-rejected.md)
 - [SD6. A wait never ended behind a `read` that spelled the part anew](SD6-wait-never-ends-behind-a-read-that-respells.md)
 - [SD7. A part whose row a deferred trigger made was rejected](SD7-deferred-triggers-row.md)
+- [QE1. A frozen application cost a lease for each of its waiters](QE1-a-lease-for-each-waiter.md)
+- [QE2. A frozen follower stopped a busy entity](QE2-frozen-follower-keeps-its-waiters.md)
+- [QE3. A long line served only callers that were about to time out](QE3-turns-for-callers-without-time.md)
