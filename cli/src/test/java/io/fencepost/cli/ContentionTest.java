@@ -43,7 +43,9 @@ class ContentionTest {
     String patient = "patient/frozen";
     Fencepost frozenClient = cluster.connect();
     Grant frozen = frozenClient.lock(patient, frozenClient.options().withAutoRenew(false));
-    CompletableFuture<Grant> waiting = cluster.connect().lockAsync(patient);
+    Fencepost other = cluster.connect();
+    CompletableFuture<Grant> waiting =
+        other.lockAsync(patient, other.options().withLease(Duration.ofMinutes(1)));
     Thread.sleep(Duration.ofSeconds(8).toMillis());
 
     Grant newer = waiting.join();

@@ -40,8 +40,11 @@ class EraseTest {
     try (FollowingBackup backup = new FollowingBackup(processes, "--every=2")) {
       spreadEverywhere(client);
       eventually().until(() -> !filesWith(backup.path(), SECRET).isEmpty());
-      assertThat(nodeFilesWith(processes, SECRET).toString())
-          .contains(".segment", ".blob", ".sst", "snapshots", "kept");
+      eventually()
+          .untilAsserted(
+              () ->
+                  assertThat(nodeFilesWith(processes, SECRET).toString())
+                      .contains(".segment", ".blob", ".sst", "snapshots", "kept"));
 
       try (Writers writers = cluster.writers(patients(50)).add(2, client);
           Erasing erasing = new Erasing(processes, "ada", "cy")) {

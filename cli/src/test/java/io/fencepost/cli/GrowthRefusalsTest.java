@@ -19,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 class GrowthRefusalsTest {
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster(spec -> TestCluster.forManyNodes(spec.shards(3)));
+      new TestCluster(
+          spec -> TestCluster.outlastingStalls(TestCluster.forManyNodes(spec.shards(3))));
 
   @AfterEach
   void nothingHasChanged() {

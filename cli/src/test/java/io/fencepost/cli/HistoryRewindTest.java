@@ -13,7 +13,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 class HistoryRewindTest {
-  @RegisterExtension final TestCluster cluster = new TestCluster(spec -> spec.shards(2));
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster(spec -> TestCluster.outlastingStalls(spec.shards(2)));
 
   @Test
   void aHistoryThatHasGoneBackGetsEachLostRowAgainJustAsItWas(@TempDir Path folder)

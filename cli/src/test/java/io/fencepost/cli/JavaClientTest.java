@@ -109,8 +109,10 @@ class JavaClientTest {
 
   @Test
   void renewedGrantOutlastsItsLease() throws InterruptedException {
-    try (Grant grant = client.lock("renewed")) {
-      Thread.sleep(2 * Options.DEFAULTS.lease().toMillis());
+    // The usual lease rightly ends in a stall of little more than a second.
+    Duration lease = Duration.ofSeconds(8);
+    try (Grant grant = client.lock("renewed", client.options().withLease(lease))) {
+      Thread.sleep(2 * lease.toMillis());
       assertThat(grant.commit(increment(grant.record())).version()).isEqualTo(grant.token());
     }
   }

@@ -49,6 +49,7 @@ class KeptInTheLogTest {
         client.update(patient, record -> Change.put(DATABASE, value));
       }
       awaitDelivery(cluster);
+      awaitLoggedConfirmations(cluster);
       eventually()
           .until(() -> cluster.nodes().stream().allMatch(KeptInTheLogTest::holdsAFreedFile));
 
@@ -91,8 +92,18 @@ class KeptInTheLogTest {
             () -> statusOf(cluster), it -> it.complete() && it.databases().get(0).pending() == 0);
   }
 
+  /**
+   * Until then an update would be delivered again with no rewind. A confirmation is proposed within
+   * 100 ms, and a later entry of the shard, such as a cap, is saved only after it.
+   */
+  private static void awaitLoggedConfirmations(LocalCluster cluster) throws InterruptedException {
+    Thread.sleep(2_000);
+    CommandRun.here("database", "cap", DATABASE, 1_000_000, "--dir", cluster.directory())
+        .assertSucceeded();
+  }
+
   private static ClusterStatus statusOf(LocalCluster cluster) {
-    return ClusterStatus.fromJson(cluster.status().toString());
+    return WholeStatus.asItIs(cluster);
   }
 
   private static void copy(Path from, Path to) throws IOException {

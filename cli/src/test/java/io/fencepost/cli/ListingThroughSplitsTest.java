@@ -17,7 +17,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class ListingThroughSplitsTest {
   private static final int PAGES_BETWEEN_SPLITS = 5;
 
-  @RegisterExtension final TestCluster cluster = new TestCluster(spec -> spec.shards(1));
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster(spec -> TestCluster.outlastingStalls(spec.shards(1)));
 
   @Test
   void eachEntityIsListedOnceAlthoughTheShardAtTheCursorSplits() {

@@ -28,7 +28,8 @@ final class MappedColumnsTest {
         {"photo": "photo", "notes": "notes", "weight": "weight", "born": "born", "visits": "visits"}}}""";
 
   @RegisterExtension
-  static final TestCluster cluster = new TestCluster(spec -> spec.databases("records"));
+  static final TestCluster cluster =
+      new TestCluster(spec -> TestCluster.outlastingStalls(spec.databases("records")));
 
   @TempDir Path folder;
 

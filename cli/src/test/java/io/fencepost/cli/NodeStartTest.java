@@ -25,7 +25,9 @@ class NodeStartTest {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** It has as many shards as {@code init} makes by itself, since the tests repeat that. */
-  @RegisterExtension static final TestCluster CLUSTER = new TestCluster(spec -> spec.shards(0));
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster(spec -> TestCluster.outlastingStalls(spec.shards(0)));
 
   private final LocalCluster nodes = CLUSTER.processes();
 

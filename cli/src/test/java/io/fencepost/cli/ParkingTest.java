@@ -48,7 +48,8 @@ class ParkingTest {
 
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster(spec -> spec.shards(SHARDS).databases("records"));
+      new TestCluster(
+          spec -> TestCluster.outlastingStalls(spec.shards(SHARDS).databases("records")));
 
   @TempDir static Path folder;
   private static DatabaseServer server;

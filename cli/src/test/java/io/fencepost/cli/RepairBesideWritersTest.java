@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -170,7 +171,7 @@ class RepairBesideWritersTest {
     fill(Way.MAPPED);
     changeAllRows();
     CompletableFuture<CommandRun> command;
-    try (Grant held = client.lock("0")) {
+    try (Grant held = client.lock("0", client.options().withLease(Duration.ofMinutes(1)))) {
       command =
           CompletableFuture.supplyAsync(
               () -> run("database reconcile NAME --all --yes --keep row"));

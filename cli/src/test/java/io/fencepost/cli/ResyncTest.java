@@ -44,7 +44,9 @@ class ResyncTest {
   private static final List<String> CHANGED = PATIENTS.subList(500, 800);
   private static final List<String> NEW = PATIENTS.subList(1_000, 1_200);
 
-  @RegisterExtension static final TestCluster cluster = new TestCluster();
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster(TestCluster::outlastingStalls);
+
   @TempDir static Path folder;
   private static DatabaseServer postgres;
 

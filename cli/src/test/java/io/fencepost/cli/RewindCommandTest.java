@@ -14,7 +14,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class RewindCommandTest {
   private static final String DATABASE = "pharmacy";
 
-  @RegisterExtension final TestCluster cluster = new TestCluster(spec -> spec.shards(2));
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster(spec -> TestCluster.outlastingStalls(spec.shards(2)));
 
   /** The store is away at first, so that some of what it loses has been through the backlog. */
   @Test

@@ -38,7 +38,8 @@ class SecureClusterTest {
   void anUpdateGoesFromAnApplicationToItsDatabaseAndEachCommandNeedsItsRole() throws Exception {
     try (PortBlock ports = PortBlock.claim(0)) {
       try {
-        CommandRun.of(
+        ProcessBuilder up =
+            CommandRun.builder(
                 "cluster",
                 "up",
                 "--secure",
@@ -46,8 +47,8 @@ class SecureClusterTest {
                 folder,
                 "--databases=lab,billing",
                 "--port",
-                ports.base() + 2)
-            .assertSucceeded();
+                ports.base() + 2);
+        CommandRun.of(TestCluster.withNodesThatOutlastStalls(up)).assertSucceeded();
         tryEachRole(new ObjectMapper().readTree(folder.resolve("cluster.json").toFile()));
         assertThat(List.of("application", "operator"))
             .as("curl and browsers do not look at a server's role")

@@ -25,8 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class SlowSyncTest {
   private static final String PATIENT = "patient/42";
-  private static final Duration LEASE = Duration.ofSeconds(2);
-  private static final Duration SYNC = Duration.ofSeconds(4);
+  private static final Duration LEASE = Duration.ofSeconds(5);
 
   @Test
   void aLeaseThatRunsOutWhileTheCommitIsBeingSyncedDoesNotFreeTheLock(@TempDir Path folder)
@@ -42,9 +41,7 @@ class SlowSyncTest {
 
       Undo slowDisks =
           Undo.all(
-              cluster.nodes().stream()
-                  .map(node -> rig.machine(node.name()).slowSyncs((int) SYNC.toMillis()))
-                  .toList());
+              cluster.nodes().stream().map(node -> rig.machine(node.name()).hangSyncs()).toList());
       CompletableFuture<Result> commit = grant.commitAsync(Change.put("pharmacy", "\"after\""));
 
       Duration afterExpiry = LEASE.plusSeconds(1).minusNanos(System.nanoTime() - grantedNanos);

@@ -65,6 +65,7 @@ public final class TestCluster
   private static final int SHARDS = 6;
 
   private static final int NODE_HEAP_MEGABYTES = 512;
+  private static final String STALL_PATIENCE = "-Dfencepost.stall.patience.ms=10000";
 
   private final Consumer<ClusterSpec.Builder> adjustment;
   private final Audit audit = new Audit();
@@ -86,13 +87,19 @@ public final class TestCluster
   }
 
   /** Lets six nodes start on two cores. */
-  public static void forManyNodes(ClusterSpec.Builder spec) {
-    spec.addNodeOptions(QUICK_START).addNodeOptions(List.of("-XX:ActiveProcessorCount=2"));
+  public static ClusterSpec.Builder forManyNodes(ClusterSpec.Builder spec) {
+    return spec.addNodeOptions(QUICK_START).addNodeOptions(List.of("-XX:ActiveProcessorCount=2"));
   }
 
   /** For a test that plans no election: only a leader's death, and no stall, then voids a grant. */
   public static void outlastingStalls(ClusterSpec.Builder spec) {
-    spec.addNodeOptions(List.of("-Dfencepost.stall.patience.ms=10000"));
+    spec.addNodeOptions(List.of(STALL_PATIENCE));
+  }
+
+  /** The same for the nodes that a command starts. */
+  static ProcessBuilder withNodesThatOutlastStalls(ProcessBuilder command) {
+    command.environment().put("JAVA_TOOL_OPTIONS", STALL_PATIENCE);
+    return command;
   }
 
   public static List<String> patients(int count) {
@@ -140,8 +147,9 @@ public final class TestCluster
     return CommandRun.here((Object[]) ObjectArrays.concat(arguments, dir)).assertSucceeded().out();
   }
 
+  /** One that no stall has cut short. */
   public ClusterStatus status() {
-    return ClusterStatus.fromJson(processes().status().toString());
+    return WholeStatus.of(processes());
   }
 
   public ClusterStatus.Database statusOf(String database) {
@@ -250,7 +258,10 @@ public final class TestCluster
 
   @Override
   public void beforeEach(ExtensionContext context) throws IOException {
-    if (!shared) {
+    if (shared) {
+      // A node that an earlier test has restarted would void this one's grants some seconds on.
+      processes().awaitHandBacks();
+    } else {
       start();
     }
   }

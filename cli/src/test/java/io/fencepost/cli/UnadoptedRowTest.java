@@ -34,7 +34,8 @@ final class UnadoptedRowTest {
       """;
 
   @RegisterExtension
-  final TestCluster cluster = new TestCluster(spec -> spec.shards(1).databases("records"));
+  final TestCluster cluster =
+      new TestCluster(spec -> TestCluster.outlastingStalls(spec.shards(1).databases("records")));
 
   @TempDir Path folder;
 

@@ -250,7 +250,8 @@ class ConsoleTest {
 
     awaitText("#verdict", "Needs attention", "pharmacy will never get some acknowledged updates");
     awaitText("#databases tbody tr", "pharmacy some lost");
-    assertThat(ward.status().warnings()).anyMatch(it -> it.contains("database lost pharmacy"));
+    assertThat(eventually().until(ward::status, ClusterStatus::complete).warnings())
+        .anyMatch(it -> it.contains("database lost pharmacy"));
 
     assertThat(ward.cluster.command(List.of("database", "lost", "pharmacy", "--accept", "--yes")))
         .isZero();

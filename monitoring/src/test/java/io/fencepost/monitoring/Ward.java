@@ -82,6 +82,8 @@ final class Ward implements AutoCloseable {
             .setting("suspend_after_millis", 10_000)
             .nodeHeapMegabytes(512)
             .addNodeOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2"))
+            // Or a starved node is called slow, and the console warns of that for minutes.
+            .addNodeOptions(List.of("-Dfencepost.stall.patience.ms=10000"))
             .build();
     try {
       cluster = LocalCluster.start(Files.createTempDirectory("fencepost-test-"), spec);

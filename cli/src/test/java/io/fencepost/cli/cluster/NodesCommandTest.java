@@ -76,7 +76,9 @@ class NodesCommandTest {
   }
 
   private void assertBacklogIsCountedOnce(long updates) {
-    ClusterStatus.Database records = cluster.statusOf("records");
+    // Also a status from the middle of the split is wanted.
+    ClusterStatus.Database records =
+        ClusterStatus.fromJson(cluster.processes().status().toString()).databases().get(0);
     assertThat(records.pending()).isBetween(records.complete() ? updates : 0, updates);
   }
 

@@ -52,7 +52,8 @@ final class ImportCommandTest {
       """;
 
   @RegisterExtension
-  static final TestCluster cluster = new TestCluster(spec -> spec.databases("records"));
+  static final TestCluster cluster =
+      new TestCluster(spec -> TestCluster.outlastingStalls(spec.databases("records")));
 
   @TempDir Path folder;
 

@@ -80,6 +80,11 @@ final class Hospital {
     return fencepost(exitCode, List.of(command.split(" ", -1)));
   }
 
+  /** The ends of the nodes' logs, which go with the folder. */
+  void printLogs() {
+    cluster.nodes().forEach(node -> System.err.println(cluster.logTail(node.name())));
+  }
+
   /** An asynchronous one, of admissions. */
   DatabaseServer startStandby() {
     var standby = CompletableFuture.completedFuture(admissions.server().startStandby(folder));

@@ -33,15 +33,23 @@ public final class Tour {
     System.out.println(
         "Starting three nodes, PostgreSQL for pharmacy and admissions, and MariaDB for billing.");
     Hospital hospital = new Hospital();
-    Tour tour = new Tour(hospital);
-    tour.moveIn();
-    tour.dispenseThroughAnOutage();
-    tour.parkAndRetry();
-    tour.findABypass();
+    try {
+      new Tour(hospital).run();
+    } catch (Exception failure) {
+      hospital.printLogs();
+      throw failure;
+    }
+  }
+
+  private void run() throws Exception {
+    moveIn();
+    dispenseThroughAnOutage();
+    parkAndRetry();
+    findABypass();
     try (Fencepost fencepost = Fencepost.connect(hospital.endpoints())) {
       new WardTour(hospital, fencepost).run();
     }
-    tour.moveBack();
+    moveBack();
     System.out.println("\nAll is well.");
   }
 

@@ -27,6 +27,8 @@ class TourTest {
             "-Djava.io.tmpdir=" + temporary,
             Tour.class.getName());
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    // The tour plans no election, and a starved machine is not to cause one.
+    builder.environment().put("JAVA_TOOL_OPTIONS", "-Dfencepost.stall.patience.ms=10000");
     Process tour = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
     try {
       assertThat(tour.waitFor(5, TimeUnit.MINUTES)).as(Files.readString(out)).isTrue();

@@ -143,6 +143,11 @@ public final class LocalCluster implements AutoCloseable {
     return select(ClusterProcess::isNode);
   }
 
+  /** Those that are neither dead nor paused. */
+  public List<ClusterProcess> runningNodes() {
+    return select(process -> process.isNode() && isRunning(process));
+  }
+
   public List<ClusterProcess> databases() {
     return select(process -> !process.isNode());
   }
@@ -319,7 +324,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every running node has caught up, so that the cluster can spare any one again. */
   public void awaitCaughtUp() {
-    for (ClusterProcess node : select(process -> process.isNode() && isRunning(process))) {
+    for (ClusterProcess node : runningNodes()) {
       await(node.name(), "catch up", List.of(node), () -> Probes.hasCaughtUp(node));
     }
   }
@@ -328,7 +333,7 @@ public final class LocalCluster implements AutoCloseable {
    * Waits until each shard is led by its first replica. One that came late asks for the lead some
    * seconds afterwards, which voids the shard's grants. An unfit one never does, so this gives up.
    */
-  private void awaitHandBacks() {
+  public void awaitHandBacks() {
     Polling.until(
         HAND_BACK_LIMIT,
         () ->
