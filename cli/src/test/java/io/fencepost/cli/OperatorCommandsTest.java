@@ -4,7 +4,6 @@ import static io.fencepost.cli.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.fencepost.cli.cluster.StatusText;
 import io.fencepost.harness.cluster.LocalCluster;
 import io.fencepost.node.status.ClusterStatus;
@@ -83,7 +82,7 @@ class OperatorCommandsTest {
             "\"version\":" + version,
             "\"records\":{\"dose\":1.10}",
             "\"pharmacy\":\"" + version + "\"");
-    eventually().until(() -> database("records").path("pending").asLong() == 0);
+    eventually().until(() -> CLUSTER.completeStatusOf("records").pending() == 0);
     assertThat(CLUSTER.store("records").get("edited").getToken()).isEqualTo(first);
   }
 
@@ -174,7 +173,7 @@ class OperatorCommandsTest {
     assertThat(StatusText.of(status)).containsPattern("records +paused .*cap 3,000/s");
 
     run("database", "resume", "records").assertSucceeded();
-    eventually().until(() -> database("records").path("pending").asLong() == 0);
+    eventually().until(() -> CLUSTER.completeStatusOf("records").pending() == 0);
     assertThat(run("database", "pause", "recrods").err())
         .contains("The databases are: records, pharmacy");
   }
@@ -193,6 +192,7 @@ class OperatorCommandsTest {
                     .path("nodes")
                     .findValuesAsText("state")
                     .equals(List.of("waiting", "waiting", "unreachable")));
+    TestCluster.awaitReadinessForAnOverride(nodes);
     assertThat(run("status").assertSucceeded().out()).contains("waits for node-3", "ALARM");
 
     CommandRun unconfirmed = run("nodes", "override-guard");
@@ -214,16 +214,6 @@ class OperatorCommandsTest {
     assertThat(unconfirmed.err()).contains("add --stopped=" + silent + ".");
     run("database", "pause", "pharmacy", "--stopped", silent).assertSucceeded();
     run("database", "resume", "pharmacy").assertSucceeded();
-  }
-
-  private JsonNode database(String name) {
-    return nodes
-        .status()
-        .path("databases")
-        .valueStream()
-        .filter(it -> it.path("name").asText().equals(name))
-        .findFirst()
-        .orElseThrow();
   }
 
   private CommandRun run(String... arguments) throws IOException, InterruptedException {

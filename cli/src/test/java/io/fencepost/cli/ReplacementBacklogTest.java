@@ -36,7 +36,10 @@ class ReplacementBacklogTest {
     Fencepost client = cluster.connect();
     DATABASES.forEach(processes::kill);
     try (Writers crowd = cluster.writers(patients(2_000)).add(500, client)) {
-      crowd.awaitMore(UPDATES);
+      // In parts, since one wait has three minutes and a starved machine may need more for all.
+      for (int part = 0; part < 7; part++) {
+        crowd.awaitMore(UPDATES / 7);
+      }
     }
     // Entries wait in memory for two seconds, and only then join the backlog.
     Polling.sleep(Duration.ofSeconds(3));

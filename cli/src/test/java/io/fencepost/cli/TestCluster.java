@@ -227,12 +227,20 @@ public final class TestCluster
     String dir = "--dir=" + processes().directory();
     String alarm = "the disk of %s was lost while another node had restarted".formatted(node);
     eventually().until(() -> CommandRun.of("status", dir).out().contains("wait, because " + alarm));
-    // A node's shards answer their peers a while before it opens this group and takes commands.
-    for (ClusterProcess each : processes().nodes()) {
-      eventually().until(() -> placementAt(each.name()).isPresent());
-    }
+    awaitReadinessForAnOverride(processes());
     eventually()
         .until(() -> placementAt(node).filter(it -> it.getLostDisksCount() > 0).isPresent());
+  }
+
+  /** A node's shards answer a while before it opens the placement group and takes commands. */
+  static void awaitReadinessForAnOverride(LocalCluster cluster) {
+    for (ClusterProcess node : cluster.runningNodes()) {
+      eventually()
+          .until(
+              () ->
+                  cluster.replicasOn(node.name()).orElse(List.of()).stream()
+                      .anyMatch(it -> it.getShard() == Placement.GROUP));
+    }
   }
 
   private Optional<ReplicaReport> placementAt(String node) {
@@ -291,6 +299,8 @@ public final class TestCluster
     folder = Files.createTempDirectory("fencepost-test-");
     NodeLogs.watch(folder);
     processes = LocalCluster.start(folder, spec.build());
+    // On a starved machine, a node's first status may take longer than a command waits for it.
+    processes.status();
   }
 
   private void stop() throws Exception {

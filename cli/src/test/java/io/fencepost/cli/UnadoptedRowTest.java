@@ -146,6 +146,7 @@ final class UnadoptedRowTest {
     nodes.nodes().forEach(node -> nodes.launch(node.name()));
     eventually()
         .until(() -> run("status").out().lines().filter(it -> it.contains("lost its")).count() > 2);
+    TestCluster.awaitReadinessForAnOverride(nodes);
     run("nodes", "override-guard", "--yes").assertSucceeded();
     nodes.awaitReady();
     return lastToken;
