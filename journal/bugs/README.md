@@ -787,6 +787,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [SC2. The upgrade from format 9 dropped all kept updates](SC2-upgrade-drops-the-kept-updates.md)
 - [Status overstated a backlog](overstated-backlog.md)
 - [Five tests failed now and then, and nothing was broken](unsteady-tests.md)
+- [Tests of real processes that a starved machine could fail](unsteady-tests-of-real-processes.md)
 - [Tests of the engine proposed a word to a leader that was passing the lead on](unsteady-engine-tests.md)
 - [SD2. An update that its statement passes over can still count as applied](SD2-passed-over-allergy-leaves-the-queue.md)
 - [SE1. An incomplete rewind lets a tied update pass](SE1-incomplete-rewind-lets-a-tied-update-pass.md)

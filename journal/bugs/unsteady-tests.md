@@ -20,6 +20,6 @@ Seed 37 of `RewindStormTest` took a patch that the storm had delayed beyond its 
 
 Four classes stated behaviour that format 10 has changed. `ResyncTest`, `UnadoptedRowTest` and `RepairBesideWritersTest` now give `--without-rewind`. `RestoreTest` expects the replaced cluster to refuse, and all that it had taken before to stay undelivered, which on some runs is nothing. An independent review read all of these changes.
 
-`SlowSyncTest` and `JavaClientTest.renewedGrantOutlastsItsLease` would still fail after a stall of about a lease, which is what they are about.
+`SlowSyncTest` and `JavaClientTest.renewedGrantOutlastsItsLease` would still fail after a stall of about a lease, which is what they are about. [Their leases are now longer.](unsteady-tests-of-real-processes.md)
 
 **The queue of tests** also leaves a quarter of a large machine idle, and gives the heavy classes four cores. It reruns nothing.
