@@ -66,7 +66,7 @@ final class Commits {
     Receipt identity = Outcomes.receiptFor(call).build();
     Receipt receipt = receipts.find(call.entity(), identity);
     if (receipt != null && Outcomes.isOfEntity(receipt, call)) {
-      call.answer(Outcomes.answerFrom(receipt, call));
+      reign.acknowledgements().send(call, Outcomes.answerFrom(receipt, call));
     } else if (receipts.isBeyondHorizon(identity)) {
       call.fail(Outcomes.TOO_OLD);
     } else {
