@@ -9,12 +9,11 @@ These come from reading, or were seen once. None has a case yet. Those that coul
 
 ## Fail-overs
 
-- If placement records a database's new address while the shards wait, and the nodes then restart, that address vouches for their disks.
-- After `resync --without-rewind` or `--only-fence-lost` has left rows, `reconcile` advises a rewind. That would probably deliver them after later tied updates.
-- An answer from a receipt skips the wait for the clocks.
+- If a database goes back a second time while a row that a resync has left is unsettled, the rewind also sends that row's older updates, after later tied ones.
+- `reconcile` asks about a rewind only once, so it can make a loss final that comes while it runs.
+- A new reign does not wait for the clocks on behalf of the last one's commits.
 - A restore from a survivor's folder carries no kept updates. A backup at the peak may carry only a part of the last minute, and only the node's log says so.
 - A fail-over just after a take-over could bring back the old stamp, and so have all updates for that database refused.
-- `history` may exit 0 on a closed history that lacks later updates.
 
 ## Limits
 
@@ -27,9 +26,9 @@ These come from reading, or were seen once. None has a case yet. Those that coul
 
 The cases QA to QU and SA to SE ran on `12ca7784`, eight at a time: 55 said `gone`, 39 showed their bugs, and 4 could not tell. All said what the lists say, but for these.
 
-- QC3 and QC6 can no longer set themselves up. QC3's first rewind now finds everything, and QC6's plain resync is refused. Both said `gone` before the other fixes joined theirs, and `BranchingHistoriesTest` covers them. They need adapting.
+- QC3 and QC6 could not set themselves up, and have since been adapted.
 - QF3 ran out of time at 1,084,589 of its 1,100,000 updates. QA1, which is the same bug, said `gone`. QA3 could not tell.
-- QA2, QE5, QG8 and QG9 said `gone` once. They stay listed, since only QA2 has had a fix, and it has failed once since.
+- QA2, QE5 and QG9 said `gone` once. They stay listed, since only QA2 has had a fix, and it has failed once since.
 
 Beyond that:
 

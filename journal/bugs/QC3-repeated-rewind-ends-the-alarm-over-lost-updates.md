@@ -12,4 +12,4 @@
 
 **Cost.** After an incomplete rewind, a second one exits 5 even if a node that had been silent now supplies the rest. A `verify` then ends the alarm.
 
-**Test.** `BranchingHistoriesTest`, and the case QC3.
+**Test.** `BranchingHistoriesTest`, and the case QC3. A budget no longer pushes so few files out, so the case lets the older updates expire, and deletes the kept files between its two rewinds.

@@ -12,4 +12,4 @@
 
 **Cost.** An update that was queued under such a doubt, delivered, and then lost in a fail-over is parked as undecided, although it could have run.
 
-**Test.** `BranchingHistoriesTest`, and the case QC6. Its resync is now refused, so the case reaches this fault only with `--without-rewind`.
+**Test.** `BranchingHistoriesTest`, and the case QC6. Its plain resync is now refused, so it repeats that with `--without-rewind`.

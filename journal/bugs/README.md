@@ -800,6 +800,8 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [QG2. The check missed a standby that was only potentially synchronous](QG2-check-misses-a-potential-standby.md)
 - [FO1. A lingering primary cost the unasked rewind of untied updates](FO1-lingering-primary-beside-untied-updates.md)
 - [A closed history was called whole](closed-history-was-called-whole.md)
+- [A commit's receipt skipped the wait for the clocks](receipt-skipped-the-wait-for-the-clocks.md)
+- [QK15. A restored cluster shows half an update](QK15-restored-cluster-shows-half-an-update.md)
 - [SD1. A word in a handler hid a swallowed error](SD1-word-in-a-handler.md)
 - [SD3. A stale second copy of a token parked a valid event](SD3-stale-copy-parks-a-valid-event.md)
 - [Two keys in one slot left a stale copy of a token](two-keys-in-one-slot.md)
