@@ -729,6 +729,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [QB10. A shared statement mixed up the settings of triggers](QB10-shared-statement-mixes-triggers-settings.md)
 - [QB2. A locked pulse held up moves on MariaDB](QB2-locked-pulse-holds-mariadbs-moves.md)
 - [QB3. A tying field in a text column was missed](QB3-tying-field-in-a-text-column-is-missed.md)
+- [QB4. An untied charge overtook the transfer that it needed](QB4-untied-charge-overtakes-a-tied-transfer.md)
 - [QB5. A trigger got another patient's number](QB5-after-trigger-gets-another-patients-number.md)
 - [QB6. A default got another patient's number](QB6-default-gets-another-patients-number.md)
 - [QB8. A deletion's event ran without its row](QB8-deletions-event-runs-without-its-row.md)
@@ -758,7 +759,9 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [QK12. A batch applied a value that a trigger had changed](QK12-batch-applies-a-value-that-a-trigger-changed.md)
 - [QK13. A statement that met no row counted as applied](QK13-statement-that-meets-no-row-counts-as-applied.md)
 - [QK14. A replaced cluster acknowledged what nobody got](QK14-replaced-cluster-acknowledges-what-nobody-gets.md)
+- [QK17. A retry can put an older value over a newer one](QK17-retry-of-a-rejected-update-leaves-an-older-value.md)
 - [QK18. A new procedure got its updates out of order](QK18-new-procedure-gets-its-updates-out-of-order.md)
+- [QK19. A batch merges the notifications of its updates](QK19-batch-merges-the-notifications-of-its-updates.md)
 - [QK2. A database that did not sync lost confirmed charges](QK2-database-that-does-not-sync-loses-charges.md)
 - [QK20. A resync listed charges that had arrived as lost](QK20-resync-lists-charges-that-arrived-as-lost.md)
 - [QK21. A wait said applied over a restored table](QK21-wait-says-applied-over-a-restored-table.md)

@@ -63,6 +63,8 @@ public final class Lanes {
    */
   private static final int MOST_WRITES_TO_FORESEE = 4_000;
 
+  private static final Answer WAITS = Answer.newBuilder().setWaits(true).build();
+
   /** A key's refusal is not among them, since the update may pass in its turn. */
   private static final Set<Verdict> FINAL =
       Set.of(Verdict.APPLIED, Verdict.STALE, Verdict.REJECTED);
@@ -130,6 +132,26 @@ public final class Lanes {
   }
 
   public CompletableFuture<List<Answer>> run(Ties ties, Optional<TyingFields> tying) {
+    return batch.get(0).getOutOfTurn() && ties.isDeclaredTied()
+        ? deliverAll(ties, tying).thenApply(this::withoutRejections)
+        : deliverAll(ties, tying);
+  }
+
+  /** A declaration may name only one side of a meeting, so such a write may pass in its turn. */
+  private List<Answer> withoutRejections(List<Answer> given) {
+    Set<String> early = new HashSet<>();
+    List<Answer> all = new ArrayList<>(given);
+    for (int place = 0; place < all.size(); place++) {
+      String entity = batch.get(place).getEntity();
+      if (early.contains(entity) || all.get(place).getVerdict() == Verdict.REJECTED) {
+        early.add(entity);
+        all.set(place, WAITS);
+      }
+    }
+    return all;
+  }
+
+  private CompletableFuture<List<Answer>> deliverAll(Ties ties, Optional<TyingFields> tying) {
     if (tying.isEmpty() || !ties.needOrder()) {
       return deliverer.deliver(batch, Role.ALONE);
     }
@@ -217,7 +239,7 @@ public final class Lanes {
     Role role = new Role(Optional.of(lane.ties()), Optional.of(lane.tying()), false);
     return deliverer
         .deliver(writes, role)
-        .handle((given, thrown) -> endLane(places, given, thrown));
+        .handle((given, thrown) -> endLane(places, given, thrown, lane));
   }
 
   private static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> futures) {
@@ -243,7 +265,7 @@ public final class Lanes {
   }
 
   private synchronized boolean endLane(
-      List<Integer> places, @Nullable List<Answer> given, @Nullable Throwable thrown) {
+      List<Integer> places, @Nullable List<Answer> given, @Nullable Throwable thrown, Lane lane) {
     lanesUnderWay--;
     if (given == null) {
       failure = thrown;
@@ -258,6 +280,9 @@ public final class Lanes {
       String entity = batch.get(places.get(i)).getEntity();
       if (left.contains(entity)) {
         continue;
+      }
+      if (answer.getVerdict() == Verdict.REJECTED && lane.ties().isDeclaredTied()) {
+        answer = WAITS; // See withoutRejections.
       }
       if (FINAL.contains(answer.getVerdict())) {
         settle(places.get(i), answer.toBuilder().setBesideOrder(true).build(), number);
