@@ -79,7 +79,7 @@ class PrecedenceTest extends OnEachServer {
   @Test
   void aLockHoldsBackOnlyTheUpdatesThatMayBeTiedToOneThatWaits() throws SQLException {
     Target target = connect(MAPPED);
-    offer(target, move("y", 2), move("z", 3));
+    offer(target, move("x", 1), move("y", 2), move("z", 3));
     try (Connection clerk = lock("x")) {
       List<Answer> answers =
           offer(
