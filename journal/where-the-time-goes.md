@@ -170,3 +170,8 @@ This is `peak-short.json` on a virtual machine of 32 cores whose disk did not th
 
 It was written before its run. Since the third, the fixes of format 10 have added work to delivery, and no run has said which code takes the nodes' time at full size.
 **At `01e388de`, where does the full job's time go, down to the method, and who has the core while a loop waits for it?** The cluster is the same, and the nodes are sampled by a profiler for a minute in each half.
+
+## The fifth question
+
+It was written before its run. The fourth shows loops that wait behind the tunnel and behind each other, and rounds that outlast four entries.
+**Does a wider window of entries shorten the wait, and does any placing of the loops that needs no reserved cores?** Both take turns of 3 s within one run on the same six machines.
