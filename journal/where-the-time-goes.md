@@ -175,3 +175,8 @@ It was written before its run. Since the third, the fixes of format 10 have adde
 
 It was written before its run. The fourth shows loops that wait behind the tunnel and behind each other, and rounds that outlast four entries.
 **Does a wider window of entries shorten the wait, and does any placing of the loops that needs no reserved cores?** Both take turns of 3 s within one run on the same six machines.
+
+## The sixth question
+
+It was written before its run. On twelve nodes at `78a614a5`, 2.3% of the updates failed, a commit took 30 to 50 ms, and a node's return was worse than its death. Since then the rules of fitness have changed, and the short run's tail is a thirtieth of what it was.
+**Are twelve nodes on twelve machines now clean through a death and a return, and does the wider window gain there, where rounds are long?** One machine cannot hold 200,000 updates a second, and the load and its databases need twelve more.
