@@ -180,3 +180,8 @@ It was written before its run. The fourth shows loops that wait behind the tunne
 
 It was written before its run. On twelve nodes at `78a614a5`, 2.3% of the updates failed, a commit took 30 to 50 ms, and a node's return was worse than its death. Since then the rules of fitness have changed, and the short run's tail is a thirtieth of what it was.
 **Are twelve nodes on twelve machines now clean through a death and a return, and does the wider window gain there, where rounds are long?** One machine cannot hold 200,000 updates a second, and the load and its databases need twelve more.
+
+## The seventh question
+
+It was written before its run. On twelve nodes the wider window lost, and the four loops were running or waiting for a core nine tenths of the time, beside 1.7 idle cores.
+**Do six or eight loops use those cores, does pinning them help once they are full, and is it better to spread four entries over a long round?** A third of the nodes get each number of loops, and the rest takes turns, in one run on the same 24 machines.
