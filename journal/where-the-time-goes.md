@@ -185,3 +185,8 @@ It was written before its run. On twelve nodes at `78a614a5`, 2.3% of the update
 
 It was written before its run. On twelve nodes the wider window lost, and the four loops were running or waiting for a core nine tenths of the time, beside 1.7 idle cores.
 **Do six or eight loops use those cores, does pinning them help once they are full, and is it better to spread four entries over a long round?** A third of the nodes get each number of loops, and the rest takes turns, in one run on the same 24 machines.
+
+## The eighth question
+
+It was written before its run. At `78a614a5`, a one-way cut and a site's return failed up to a tenth of the peak's updates across three sites.
+**Do they still, with the nodes 5 ms apart?** One machine that also delays every packet cannot carry the peak with room to spare, so this takes the six machines again.
