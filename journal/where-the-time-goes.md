@@ -166,27 +166,6 @@ This is `peak-short.json` on a virtual machine of 32 cores whose disk did not th
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 2.4 and 8.3 | 0.5 and 2.0 | 308 | 7.4 | 1.4 | 1.2 | 0.9 | 0.5 | 0.4 |
 
-## The fourth question
+## Later runs
 
-It was written before its run. Since the third, the fixes of format 10 have added work to delivery, and no run has said which code takes the nodes' time at full size.
-**At `01e388de`, where does the full job's time go, down to the method, and who has the core while a loop waits for it?** The cluster is the same, and the nodes are sampled by a profiler for a minute in each half.
-
-## The fifth question
-
-It was written before its run. The fourth shows loops that wait behind the tunnel and behind each other, and rounds that outlast four entries.
-**Does a wider window of entries shorten the wait, and does any placing of the loops that needs no reserved cores?** Both take turns of 3 s within one run on the same six machines.
-
-## The sixth question
-
-It was written before its run. On twelve nodes at `78a614a5`, 2.3% of the updates failed, a commit took 30 to 50 ms, and a node's return was worse than its death. Since then the rules of fitness have changed, and the short run's tail is a thirtieth of what it was.
-**Are twelve nodes on twelve machines now clean through a death and a return, and does the wider window gain there, where rounds are long?** One machine cannot hold 200,000 updates a second, and the load and its databases need twelve more.
-
-## The seventh question
-
-It was written before its run. On twelve nodes the wider window lost, and the four loops were running or waiting for a core nine tenths of the time, beside 1.7 idle cores.
-**Do six or eight loops use those cores, does pinning them help once they are full, and is it better to spread four entries over a long round?** A third of the nodes get each number of loops, and the rest takes turns, in one run on the same 24 machines.
-
-## The eighth question
-
-It was written before its run. At `78a614a5`, a one-way cut and a site's return failed up to a tenth of the peak's updates across three sites.
-**Do they still, with the nodes 5 ms apart?** One machine that also delays every packet cannot carry the peak with room to spare, so this takes the six machines again.
+[Format 10 has a page of its own](slack-on-separate-machines.md), with the profile and the runs on twelve nodes.
