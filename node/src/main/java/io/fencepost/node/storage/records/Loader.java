@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** Checks a snapshot's files and rebuilds the index from them, on several cores: a start waits. */
@@ -15,12 +16,16 @@ final class Loader {
   /** How many files are read at once, and into how many shares their keys are divided. */
   private static final int LANES = 8;
 
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
   private record Found(Fingerprint key, long version, int depth, long place, int parts) {}
 
   private final Segments segments;
   private final Index index;
+  private final AtomicInteger loadsOfNode;
 
-  Loader(Segments segments, Index index) {
+  Loader(Segments segments, Index index, AtomicInteger loadsOfNode) {
+    this.loadsOfNode = loadsOfNode;
     this.segments = segments;
     this.index = index;
   }
@@ -32,13 +37,23 @@ final class Loader {
         adopt(file, checksums.listedFor(file));
       }
     }
-    for (List<Segment> some : Lists.partition(segments.sealed(), LANES)) {
-      List<List<List<Found>>> read = some.parallelStream().map(this::rowsByLane).toList();
-      // A key's rows all take one lane, and so reach the index in the order of the files.
-      IntStream.range(0, LANES)
-          .parallel()
-          .forEach(lane -> read.forEach(file -> file.get(lane).forEach(this::enter)));
+    loadsOfNode.incrementAndGet();
+    try {
+      Lists.partition(segments.sealed(), LANES).forEach(this::enterRowsOf);
+    } finally {
+      loadsOfNode.decrementAndGet();
     }
+  }
+
+  private void enterRowsOf(List<Segment> some) {
+    // Sharing the work out takes more processor time, so it gains only on cores that are idle.
+    boolean isShared = loadsOfNode.get() <= Math.max(1, (CORES - 1) / 2);
+    List<List<List<Found>>> read =
+        (isShared ? some.parallelStream() : some.stream()).map(this::rowsByLane).toList();
+    // A key's rows all take one lane, and so reach the index in the order of the files.
+    IntStream lanes = IntStream.range(0, LANES);
+    (isShared ? lanes.parallel() : lanes)
+        .forEach(lane -> read.forEach(file -> file.get(lane).forEach(this::enter)));
   }
 
   private void adopt(Path file, long checksum) throws IOException {

@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 
 /**
@@ -28,6 +29,9 @@ public final class RecordCommons implements AutoCloseable {
   final SegmentFiles files = new SegmentFiles(System::nanoTime, this::after);
   final RecordMemory memory;
   final MemtableBudget memtables;
+
+  /** How many stores are loading a snapshot. */
+  final AtomicInteger loads = new AtomicInteger();
 
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(

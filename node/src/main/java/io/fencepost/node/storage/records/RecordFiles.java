@@ -261,7 +261,7 @@ public final class RecordFiles implements AutoCloseable {
 
   /** Takes up a snapshot's files, in their order, before anything else is written. */
   public void load(List<Path> snapshotFiles) throws IOException {
-    new Loader(segments, index).load(snapshotFiles);
+    new Loader(segments, index, commons.loads).load(snapshotFiles);
     room.snapshotTaken();
     beginShedding();
   }
