@@ -61,8 +61,8 @@ class KeptRequestsTest {
 
   @Test
   void aNodeCountsAWaitingPatchUntilItsReignEnds(@TempDir Path root) throws IOException {
+    Stalls.outlast();
     try (LocalShards cluster = new LocalShards(root, Long.MAX_VALUE)) {
-      Stalls.outlast();
       String leader =
           await()
               .atMost(LocalShards.PATIENCE)

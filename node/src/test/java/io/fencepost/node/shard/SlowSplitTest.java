@@ -26,8 +26,8 @@ class SlowSplitTest {
 
   @Test
   void requestsAreHeldForAsLongAsTheChildIsBeingFounded() throws Exception {
+    Stalls.outlast();
     try (LocalShards cluster = new LocalShards(root, Long.MAX_VALUE)) {
-      Stalls.outlast();
       cluster.awaitWhole("a", 0);
       Path pipe = pipeAt(ShardFolder.of(cluster.folder("a"), 1).tokenSkip());
       CompletableFuture<Response> answer = new CompletableFuture<>();
