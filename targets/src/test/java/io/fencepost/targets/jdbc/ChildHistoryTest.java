@@ -95,7 +95,7 @@ class ChildHistoryTest extends OnEachServer {
       closeTargets();
 
       charts.create();
-      connect(OPTIONS).apply(history.subList(0, PATIENTS)).join();
+      Offers.whole(connect(OPTIONS), history.subList(0, PATIENTS));
       assertThat(deliverInLanes(history.subList(PATIENTS, UPDATES), random)).isGreaterThan(1);
       assertThat(contents(charts)).as("history %d", seed).isEqualTo(contents);
       assertThat(charts.takeChanges()).as("history %d", seed).isEqualTo(expected);

@@ -92,10 +92,10 @@ class ChildRowsTest extends OnEachServer {
         server.either(
             "SELECT last_value FROM statements",
             "SELECT sum(variable_value) FROM information_schema.global_status WHERE variable_name RLIKE '^COM_(INSERT|UPDATE|DELETE_MULTI)$'");
-    target.apply(forEachOf(256, "{'doses':{'1':5,'2':5}}")).join();
+    Offers.whole(target, forEachOf(256, "{'doses':{'1':5,'2':5}}"));
     double before = Double.parseDouble(server.query(counted).get(0));
 
-    target.apply(forEachOf(256, "{'doses':{'2':6,'3':5}}")).join();
+    Offers.whole(target, forEachOf(256, "{'doses':{'2':6,'3':5}}"));
 
     assertThat(server.query("SELECT concat(count(*), ' ', sum(mg)) FROM doses"))
         .containsExactly("512 2816");
@@ -496,9 +496,13 @@ class ChildRowsTest extends OnEachServer {
     assertThat(held(1).getUnfit()).contains("no key of its own");
     assertThat(held(2).getValue()).isEqualTo(text("{'name':null,'tags':[5,6]}"));
     assertThat(held(3).getUnfit()).contains("over 1 MiB");
+    List<Write> batch =
+        List.of(charts.next(1, "{}"), charts.next(2, "{'tags':[6]}"), charts.next(3, "{}"));
     assertThat(
-            verdicts(
-                target, charts.next(1, "{}"), charts.next(2, "{'tags':[6]}"), charts.next(3, "{}")))
+            new Offers()
+                .settle(target, batch, Offers.insist(() -> target.apply(batch)).join())
+                .join())
+        .map(Answer::getVerdict)
         .containsExactly(REJECTED, APPLIED, REJECTED);
     assertThat(server.query("SELECT count(*) FROM tags")).containsExactly("270003");
   }
@@ -529,7 +533,7 @@ class ChildRowsTest extends OnEachServer {
   }
 
   private HeldRow held(int patient) {
-    return target.read(List.of("" + patient), true).join().get(0);
+    return Offers.insist(() -> target.read(List.of("" + patient), true)).join().get(0);
   }
 
   private static String stay(String encounters) {

@@ -138,13 +138,13 @@ class ColumnTypesTest extends OnEachServer {
       String part = withAnotherFieldPatched(row.getValue()).toStringUtf8();
       patched.add(of(Write.Kind.RESTORE, write(row.getEntity(), token, 0, part)));
     }
-    assertThat(target.apply(patched).join()).as(samples.type()).allMatch(this::isApplied);
+    assertThat(Offers.whole(target, patched)).as(samples.type()).allMatch(this::isApplied);
     assertThat(server.query("SELECT DISTINCT n FROM t")).containsExactly("1");
     assertThat(stored(samples.type())).as("%s after an update", samples.type()).isEqualTo(before);
     assertOnlyItsOwnRowMatches(target, patched, samples.type());
 
     server.execute("DELETE FROM t");
-    List<Answer> answers = target.apply(patched).join();
+    List<Answer> answers = Offers.whole(target, patched);
     List<String> inserted = stored(samples.type());
     for (int i = 0; i < values.size(); i++) {
       if (!values.get(i).startsWith("~")) {

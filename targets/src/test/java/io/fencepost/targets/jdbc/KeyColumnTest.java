@@ -435,7 +435,7 @@ class KeyColumnTest extends OnEachServer {
       page = target.page(page.get(0).getEntity(), 1, true).join();
     }
     server.execute("DELETE FROM t");
-    assertThat(target.apply(writes).join()).allMatch(answer -> answer.getVerdict() == APPLIED);
+    assertThat(Offers.whole(target, writes)).allMatch(answer -> answer.getVerdict() == APPLIED);
     assertThat(keys()).as(samples.type()).isEqualTo(before);
   }
 

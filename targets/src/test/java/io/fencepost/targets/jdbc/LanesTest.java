@@ -67,7 +67,7 @@ class LanesTest extends OnEachServer {
       List<String> expected = contents();
 
       // Those who are admitted in a batch have their later updates in its second lanes.
-      open(way).apply(history.subList(0, ADMITTED)).join();
+      Offers.whole(open(way), history.subList(0, ADMITTED));
       assertThat(deliverThroughCrashes(way, history.subList(ADMITTED, UPDATES), random))
           .as("lanes")
           .isGreaterThan(2);

@@ -5,20 +5,37 @@ import static io.fencepost.protocol.Answer.Verdict.VERDICT_UNSPECIFIED;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
 import io.fencepost.protocol.Answer;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.Target;
+import io.fencepost.targets.jdbc.session.DatabaseCalls;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
-/** For rivals, whose answers must not depend on the speed of the machine or of its disk. */
+/**
+ * For rivals and large calls, whose answers must not depend on the speed of the machine or of its
+ * disk.
+ */
 public final class Offers {
   private static final String LOCKED = "lock timeout|Lock wait timeout";
   private static final String LATE = "The database did not answer within";
+
+  /** MariaDB hangs up on a client that takes two seconds over a long answer. */
+  private static final String UNREAD = "Error while streaming resultSet data";
+
+  private static final Pattern SLOW = Pattern.compile(String.join("|", LOCKED, LATE, UNREAD));
+
+  private static final Set<Answer.Verdict> OPEN =
+      Set.of(VERDICT_UNSPECIFIED, FAILED, Answer.Verdict.CONFLICT);
 
   private final Set<Write> cutShort = ConcurrentHashMap.newKeySet();
 
@@ -37,14 +54,41 @@ public final class Offers {
     return touch(target).thenCompose(none -> new Offers().deliver(target, List.of(write)));
   }
 
-  /** For a call that may be repeated. It is, after a rival's lock or a slow answer. */
+  /** For a call that may be repeated. It is, after a rival's lock or a slow exchange. */
   public static <T> CompletableFuture<T> insist(Supplier<CompletableFuture<T>> call) {
     return call.get()
         .exceptionallyCompose(
-            failure -> {
-              assertThat(failure).rootCause().hasMessageFindingMatch(LOCKED + "|" + LATE);
-              return insist(call);
-            });
+            failure ->
+                SLOW.matcher(Throwables.getRootCause(failure).toString()).find()
+                    ? insist(call)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * One call, unless that has had its time and so answers only in part. The rest is then offered
+   * too. A failure, a wait and a call that gets nowhere are left as they are.
+   */
+  public static List<Answer> whole(Target target, List<Write> batch) {
+    Stopwatch call = Stopwatch.createStarted();
+    List<Answer> answers = new ArrayList<>(target.apply(batch).join());
+    List<Integer> untried =
+        IntStream.range(0, answers.size())
+            .filter(it -> isUntried(answers.get(it)))
+            .boxed()
+            .toList();
+    if (call.elapsed().toSeconds() >= DatabaseCalls.DEADLINE_SECONDS / 2
+        && !untried.isEmpty()
+        && untried.size() < answers.size()
+        && answers.stream().allMatch(it -> isUntried(it) || !OPEN.contains(it.getVerdict()))) {
+      Iterator<Answer> rest = whole(target, untried.stream().map(batch::get).toList()).iterator();
+      untried.forEach(place -> answers.set(place, rest.next()));
+    }
+    return answers;
+  }
+
+  private static boolean isUntried(Answer answer) {
+    return answer.equals(Answer.getDefaultInstance())
+        || (answer.getVerdict() == VERDICT_UNSPECIFIED && answer.getMessage().startsWith(LATE));
   }
 
   /** As a courier does, it offers again what met a rival's locks, or what a slow call left open. */

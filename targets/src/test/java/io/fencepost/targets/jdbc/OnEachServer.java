@@ -103,7 +103,7 @@ public abstract class OnEachServer {
   }
 
   public static List<Answer> offer(Target target, Write... writes) {
-    return target.apply(List.of(writes)).join();
+    return Offers.whole(target, List.of(writes));
   }
 
   public static List<Verdict> verdicts(Target target, Write... writes) {

@@ -105,7 +105,7 @@ class RoundTripsTest extends OnEachServer {
   }
 
   private static void apply(Target target, List<Write> writes) {
-    assertThat(target.apply(writes).join()).extracting(Answer::getVerdict).containsOnly(APPLIED);
+    assertThat(Offers.whole(target, writes)).extracting(Answer::getVerdict).containsOnly(APPLIED);
   }
 
   /** Every other write is for one and the same entity. */

@@ -142,13 +142,17 @@ class UnforeseenWritesTest extends OnEachServer {
     addTrigger("t", "EXECUTE format('INSERT INTO log%s VALUES (1)', nextval('turn'))");
     Target target = connect(DECLARED);
 
-    assertThatThrownBy(() -> move(target, 1, 1, 2)).hasMessageContaining("keep changing");
+    assertThatThrownBy(Offers.insist(() -> target.apply(moves(1, 1, 2)))::join)
+        .hasMessageContaining("keep changing");
     assertThat(server.query("SELECT id FROM t")).isEmpty();
   }
 
   private static List<Answer> move(Target target, int token, int firstBed, int secondBed) {
-    return offer(
-        target,
+    return Offers.whole(target, moves(token, firstBed, secondBed));
+  }
+
+  private static List<Write> moves(int token, int firstBed, int secondBed) {
+    return List.of(
         write("a", token, token - 1, "" + firstBed).toBuilder().setCouldBeOrdered(true).build(),
         write("b", token, token - 1, "" + secondBed));
   }
