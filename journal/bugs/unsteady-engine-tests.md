@@ -15,3 +15,18 @@ In all 14 that leader had named its successor before it served, its listener was
 **What failed on the way.** `LongLogTest` first got a copy of its own that proposed again, which left every other class as it was.
 
 **Test.** `LeadershipTest.aProposalThatMeetsAHandOverIsCommittedOrEndsTheReign`.
+
+## The search for more
+
+The classes of `node` and `targets`, without the fuzz tests and four that only compute, then ran twice each, with about half a core where CI gives two. One pass froze all processes for 0.4 to 1.5 s about every ten seconds.
+The other suspended a random fifth of the JVM's threads for 2 to 90 ms all the time, and for about a second now and then. The tests of the clients, the peers and the harness's faults ran under the freezes.
+
+One test failed. `ChildRowsTest` reads 270,000 rows, and MariaDB hangs up on a client that takes two seconds over an answer. Two planted stalls of 2.6 s gave the same words.
+One such stall on PostgreSQL made the call outlast its five seconds, after which it rightly answers in part. That test now repeats such a call. `OnEachServer.offer` offers the rest of any batch that has had its five seconds.
+
+`offer` still fails if a call settles nothing in ten seconds. To repeat such a call everywhere would hide one that hangs once, and no call that should succeed took over seven seconds, outside the race of `DeliveryTest`.
+`OutageTest` still gives a successor ten seconds to get past a frozen node's locks, which is what it is about.
+
+Awaitility's default is now a minute, in the root `pom.xml`. `SlowSplitTest` and `KeptRequestsTest` called `Stalls.outlast` only after their engines had read the setting.
+
+Four seeds of the simulator each gave the same trace in three JVMs. The Java client draws its pauses unseeded, and its scripted tests passed 300 times over.
