@@ -33,7 +33,7 @@ Slow callers took far more than their share of that time, for three reasons.
 ## What we changed
 
 - A preview lapses after eight times the *median*.
-- A rerun says so in its request. After one has had its turn, others may pass the next for as long as it held them up, or three times that if its lease ran out. It overtakes nobody, and waits for nobody who is not there.
+- A rerun says so in its request. After one has had its turn, others may pass the next for as long as it held them up, or three times that if its lease ran out. It overtakes nobody. After a turn that was used, the passing also ends once the others have caught up.
 - While a client waits to rerun a function that was quick, its new calls for that entity share that grant.
 - An entity's previews last twice as long after each turn in which a late commit came, and half as long after a quick one. If all callers are slow, lapses only waste their time.
 
@@ -41,7 +41,7 @@ Slow callers took far more than their share of that time, for three reasons.
 | --- | --- | --- | --- |
 | one client answers after 0.5 to 5 s | 108 and 2,131 | 107 and 2,154 | They fail, since their leases run out |
 | one never answers | 92 and 133 | the same | |
-| a tenth answer after 0.5 to 5 s | 13,924 and 26,876 | **587 and 2,169** | They fail, as before |
+| a tenth answer after 0.5 to 5 s | 13,924 and 26,876 | **594 and 2,145** | They fail, as before |
 | a tenth never answer | 93 and 190 | 93 and 180 | |
 | a tenth answer after 30 to 300 ms | 8,359 and 14,893 | **2,993 and 4,782** | Their p50 fell from 14 to 12 s, and none failed |
 | a tenth answer after 0 to 80 ms, at 70 a second | 116 and 398 | *240 and 864* | Their p50 rose from 193 to 409 ms |
@@ -57,7 +57,13 @@ Slow callers took far more than their share of that time, for three reasons.
 | 20 such calls a second: saved a second, of 9.4 at most | 2.5 | 9.4, with [the fix of QE3](bugs/QE3-turns-for-callers-without-time.md) |
 | on three clients, 2 of 52 calls take 50 to 400 ms: the others' p99, and their own, ms | 662 and 1,809 | 384 and *3,258* |
 
-The cost is in italics. Callers that are only a little slow now lapse where the mean had spared them, and reruns wait longer.
+| 45 quick calls a second, commits of 50 ms, and so many that take 30 to 300 ms | the quick ones' p50 and p99 before, ms | after | slow ones that failed before | after |
+| --- | --- | --- | --- | --- |
+| 2 | 309 and 1,094 | 192 and 494 | none | none |
+| 3, which fills the entity | 1,183 and 4,660 | 271 and 975 | none | *2 of 266* |
+| 4 | 5,298 and 20,477 | 342 and 1,303 | 18 of 375 | *85* |
+
+The cost is in italics. Callers that are only a little slow now lapse where the mean had spared them, and reruns wait longer. On an entity that is overloaded, they are now the ones that fail.
 
 ## What each part gains
 
@@ -73,6 +79,8 @@ These rows are from a draft that had the first three changes, where a tenth of t
 ## What we tried and left
 
 - **Passing for twice as long** gave the healthy callers 389 and 2,583 ms in that case, but 12% of the slow clients' calls then failed. We chose the share at which none does.
+- **Passing for the whole time, although the others had caught up,** left the entity idle beside waiting reruns. A run on real processes showed it, by two slow calls that timed out. In the model, 14 of those 266 failed.
+- **No passing once half of a rerun's wait is gone** saved some of them, but brought the quick callers' p99 back to 16 s at 4 slow calls a second.
 - **Doubling for every late commit.** Ten of them arrive during one lost lease, and the next starved client then kept its preview for 2 s. The healthy p99 was 11.9 s.
 - **No lapse before one and a half commits.** It gave 161 and 621 ms where the cost is in italics, but 3,775 and 5,629 for 30 to 300 ms, and a p99 of 500 beside clients that never answer.
 - **A second preview in place of the grant** would spare the rerun its wait for commits. We did not build it, since a second run is promised a real grant (P66).

@@ -75,6 +75,21 @@ class WaitingLineTest {
   }
 
   @Test
+  void onceTheOthersHaveCaughtUpNobodyPassesARerunThatWaitsForACommit() {
+    long first = shard.send(rerun());
+    long second = shard.send(rerun());
+    shard.pass(Duration.ofMillis(100));
+    shard.stallSyncs();
+    shard.send(commit(shard.answerTo(first).getGranted().getToken(), part("records", "1")));
+    long later = shard.send(lock(PATIENT).setLock(Lock.newBuilder().setAhead(true)));
+
+    assertThat(shard.answerTo(later)).isEqualTo(NOT_YET);
+    shard.resume();
+    useTurn(second, 0);
+    useTurn(later, 0);
+  }
+
+  @Test
   void aLeaseThatRunsOutSendsAwayTheWaitersOfItsClientAndNoOthers() {
     shard.send(of(7));
     long same = shard.send(of(7));

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A rerun's caller has had a turn and lost it, mostly by being slow. Its grant then waits for
  * the commits before it, and is held for long, so a few of them would take all of a busy entity's
- * time. So after each, the others may pass the next for as long as that one has held them up.
+ * time. So after each, the others may pass the next until they have caught up, but only for as long
+ * as that one has held them up.
  */
 final class WaitingLine {
   /** Such a turn has served nobody. */
@@ -26,6 +27,7 @@ final class WaitingLine {
   private long arrivals;
   private long heldUpSinceNanos = NOT_HELD_UP;
   private boolean rerunHasTurn;
+  private boolean lastLostItsLease;
   private long passingUntilNanos = Long.MIN_VALUE;
 
   void add(Waiter waiter) {
@@ -73,6 +75,10 @@ final class WaitingLine {
       heldUpSinceNanos = NOT_HELD_UP;
     } else if (heldUpSinceNanos == NOT_HELD_UP) {
       heldUpSinceNanos = nanoClock.getAsLong();
+      if (!lastLostItsLease) {
+        // The others have caught up, so the time that they do not need is the reruns'.
+        passingUntilNanos = Long.MIN_VALUE;
+      }
     }
   }
 
@@ -82,16 +88,18 @@ final class WaitingLine {
   }
 
   void turnEnded(LongSupplier nanoClock) {
-    endTurn(1, nanoClock);
+    endTurn(/* lostLease= */ false, nanoClock);
   }
 
   void leaseRanOut(LongSupplier nanoClock) {
-    endTurn(TIMES_AFTER_A_LOST_LEASE, nanoClock);
+    endTurn(/* lostLease= */ true, nanoClock);
   }
 
-  private void endTurn(int times, LongSupplier nanoClock) {
+  private void endTurn(boolean lostLease, LongSupplier nanoClock) {
     if (rerunHasTurn) {
       long nowNanos = nanoClock.getAsLong();
+      int times = lostLease ? TIMES_AFTER_A_LOST_LEASE : 1;
+      lastLostItsLease = lostLease;
       passingUntilNanos = nowNanos + times * (nowNanos - heldUpSinceNanos);
       heldUpSinceNanos = NOT_HELD_UP;
       rerunHasTurn = false;
