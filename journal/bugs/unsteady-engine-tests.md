@@ -14,11 +14,11 @@ In all 14 that leader had named its successor before it served, its listener was
 
 **What failed on the way.** `LongLogTest` first got a copy of its own that proposed again, which left every other class as it was.
 
-**Test.** `LeadershipTest.aProposalThatMeetsAHandOverIsCommittedOrEndsTheReign`.
+**Test.** `LeadershipTest.aProposalThatMeetsAHandOverIsCommittedOrEndsTheReign` fails if a word is proposed only once.
 
 ## The search for more
 
-The classes of `node` and `targets`, without the fuzz tests and four that only compute, then ran twice each, with about half a core where CI gives two. One pass froze all processes for 0.4 to 1.5 s about every ten seconds.
+The classes of `node` and `targets`, but for the fuzz tests and a few long ones, then ran twice each, with about half a core where CI gives two. One pass froze all processes for 0.4 to 1.5 s about every ten seconds.
 The other suspended a random fifth of the JVM's threads for 2 to 90 ms all the time, and for about a second now and then. The tests of the clients, the peers and the harness's faults ran under the freezes.
 
 One test failed. `ChildRowsTest` reads 270,000 rows, and MariaDB hangs up on a client that takes two seconds over an answer. Two planted stalls of 2.6 s gave the same words.

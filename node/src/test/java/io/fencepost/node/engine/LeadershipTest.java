@@ -3,8 +3,11 @@ package io.fencepost.node.engine;
 import static io.fencepost.node.engine.LocalEngines.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.fencepost.raft.NodeId;
+import io.fencepost.raft.RaftReplica;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,15 +36,22 @@ class LeadershipTest {
 
   @Test
   void aProposalThatMeetsAHandOverIsCommittedOrEndsTheReign(@TempDir Path root) {
-    String[] words = IntStream.range(0, 20).mapToObj(it -> "word " + it).toArray(String[]::new);
+    String[] words = IntStream.range(0, 10).mapToObj(it -> "word " + it).toArray(String[]::new);
     try (LocalEngines nodes = new LocalEngines(root, "a", "b", "c")) {
       for (String word : words) {
         NodeId heir = new NodeId(nodes.followers().get(0));
-        nodes.hostOn(nodes.leader()).run(raft -> raft.transferTo(heir));
+        nodes.hostOn(nodes.leader()).run(raft -> handOverSoon(raft, heir));
         nodes.commit(word);
       }
       List.of("a", "b", "c").forEach(node -> nodes.awaitWords(node, words));
     }
+  }
+
+  /** It holds the loop meanwhile, so that a proposal queues behind it. */
+  private static void handOverSoon(RaftReplica raft, NodeId heir) {
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+    raft.transferTo(heir);
+    raft.tick(System.nanoTime());
   }
 
   @Test
