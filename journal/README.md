@@ -139,7 +139,7 @@ that it is arithmetic or somebody else's.
 | [Checks that changed with the one engine](checks-with-one-engine.md) | An independent review of each, and the five that it found weaker |
 | [The one engine at the peak](one-engine-at-the-peak.md) | As fast as SOFAJRaft with 12 to 15% more processor time, and worse while a node returns |
 | [Where the time goes](where-the-time-goes.md) | The main job at full size on separate machines, beside its limits |
-| [Looking for slack on separate machines](slack-on-separate-machines.md) | The profile at full size, twelve nodes, three sites, and eight trials that lost |
+| [Looking for slack on separate machines](slack-on-separate-machines.md) | The profile at full size, twelve nodes, three sites, and the trials that lost |
 | [The number of shards](number-of-shards.md) | Three nodes have six, by the peak and by the loss of a node |
 | [What an update costs the nodes](cost-of-an-update.md) | Where an update's processor time goes, and what each change gained |
 | [A shorter beat for busy databases](delivery-beat.md) | A very busy database gets its batches sooner |

@@ -88,6 +88,17 @@ Eleven nodes kept up with their shares before the death. The robbed one took 11,
 **They do not.** At `78a614a5` they had failed up to a tenth. This is the peak on three nodes 5 ms apart, at `0202c2d4`, with three faults of 20 s each. One node was unheard by its peers, then another was deaf to them, and then the third was cut off from everybody.
 The verdict was clean, and none of 7.6 million updates failed. Each time, answers were back at the full rate after 0.6 to 0.8 s. The worst five seconds had a p99 of 2.6 s, when a robbed node called itself slow just as the first one returned.
 
+## Do the log's zeros cause the slow spells on one machine?
+
+**They do not.** This is `peak-short.json` for 60 s on one virtual machine of 32 cores, with `01e388de` and a log without zeros (`a1bf046b`) in turn. All six verdicts were clean.
+
+| | p50, ms | p99, ms | GB written |
+| --- | --- | --- | --- |
+| with zeros | 7.6 (its host took 0.8 cores), 2.7, 2.5 | 316, 40, 46 | 39, 43, 44 |
+| without | 3.5, 3.6, 3.6 | 25, 46, 39 | 36, 35, 36 |
+
+Each quiet run had one spell of 7 to 10 s, which began 45 to 60 s after the load. So the zeros stay, since they take a millisecond off the typical update. **A minute's p99 is about seven times the short run's,** where the target is 1.5.
+
 ## What stands in the way
 
 - **The processor's target of 160 µs, or 200, is missed.** All but the loops take 118 to 138 µs, and the loops' kernel takes 52. So 200 would leave 10 to 30 µs for code that takes 90 and has no peak. It needs another design, with one exchange for an update and records that point into the log.
@@ -95,4 +106,4 @@ The verdict was clean, and none of 7.6 million updates failed. Each time, answer
 - **A slow node gives up all of its shards or none.** Nine times in the first run, and twenty in the second, a node left the lead to peers that had little room. With two or three away, the typical update took 900 ms instead of 170. Giving up only as many shards as it cannot carry is the next step.
   The rule for [full peers](no-room-to-move.md#peers-that-are-full) did not prevent that, and a loop's busy time cannot measure room, since idle loops take smaller turns.
 
-The trials' code is in the commits `b6a053ef` and `e1fb9a8f`, with the script `lab/speed/turns`.
+The trials' code is in the commits `b6a053ef` and `e1fb9a8f`, with the script `lab/speed/turns`, and in `a1bf046b`.
