@@ -5,7 +5,7 @@
 On separate machines the slowest locks took 10 to 30 s, and the busiest entities failed. We guessed that an entity's rate hangs on a commit's wait.
 
 `BusyEntityTest` joins the real Java client to a real shard in simulated time. It has 600 clients with round trips of 2 to 10 ms, 100 updates a second to one entity, and commits of 50 ms.
-A starved client hears every answer late. All figures in the tables come from that model, with one seed and 90 s of traffic each.
+A starved client hears every answer late. Unless a section says otherwise, the figures come from that model, with one seed and 90 s of traffic each.
 
 ## What limits the rate
 
@@ -75,6 +75,19 @@ These rows are from a draft that had the first three changes, where a tenth of t
 | with the mean | 6,926 and 10,951 |
 | with reruns in order of arrival | 6,553 and 9,839 |
 | with a preview for each call | 5,449 and 7,796 |
+
+## On real processes
+
+`./fencepost bench workloads/busy-entity.json` ran once on each version, with three nodes, the relays and the load on two cores. The host took nothing, and both verdicts were clean.
+
+| p50 and p99, ms | before | after |
+| --- | --- | --- |
+| 44 quick calls a second | 1,198 and 3,951 | 1,023 and 4,526 |
+| 2 slow ones | 2,423 and 7,266 | 4,301 and 10,953 |
+| other entities | 79 and 220 | 81 and 239 |
+
+**This did not confirm the gain.** The quick callers waited about as long, and the slow ones longer. Other entities took 80 ms around a commit of about 50, so the round trips alone probably took over half of the entity's time, which is all that the quick callers are sure of.
+That is a guess, since we did not measure the trip. The run should be repeated on a machine with cores to spare.
 
 ## What we tried and left
 
