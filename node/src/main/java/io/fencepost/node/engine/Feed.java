@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.fencepost.node.loop.Duty;
 import io.fencepost.node.loop.Stage;
 import io.fencepost.raft.Entry;
+import io.fencepost.raft.ReplicaStatus;
 import io.fencepost.raft.Role;
 import io.fencepost.raft.Snapshot;
 import java.util.Optional;
@@ -76,6 +77,7 @@ final class Feed {
   }
 
   void stop() {
+    host.node.leadersFirst().note(this, false);
     host.node.health().remove(host.participation);
     if (ledTerm != 0) {
       stoppedLeading();
@@ -112,6 +114,14 @@ final class Feed {
     Optional.ofNullable(listener).ifPresent(LogListener::stoppedLeading);
   }
 
+  /** After each turn of the replica. */
+  void look(ReplicaStatus status) {
+    boolean isNewLeader = status.role() == Role.LEADER && ledTerm == 0;
+    host.node
+        .leadersFirst()
+        .note(this, isNewLeader && status.replayedIndex() < status.commitIndex());
+  }
+
   void leaderChanged() {
     Optional.ofNullable(listener).ifPresent(LogListener::leaderChanged);
   }
@@ -135,9 +145,6 @@ final class Feed {
       more = isBehind ? replayOldEntry() : host.replica.replay(1);
     }
     if (host.replica.role() == Role.LEADER) {
-      if (ledTerm == 0 && bytesThisTurn > 0) {
-        host.node.leadersFirst().leaderReplayed(System.nanoTime());
-      }
       host.wakeToTick();
     } else {
       host.publish();
@@ -152,7 +159,7 @@ final class Feed {
   private boolean replayOldEntry() {
     long nowNanos = System.nanoTime();
     if (!catchUp.mayGoOn(host.lag.leaderIndex(), nowNanos)
-        || !host.node.leadersFirst().letsFollowersCatchUp(nowNanos)) {
+        || !host.node.leadersFirst().letsFollowersCatchUp()) {
       asFollower.wakeIn(PAUSE_NANOS);
       return false;
     }

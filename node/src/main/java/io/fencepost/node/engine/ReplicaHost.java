@@ -316,6 +316,7 @@ final class ReplicaHost implements RaftHost {
     ReplicaStatus before = status;
     ReplicaStatus now = replica.status();
     lag.look(now);
+    feed.look(now);
     status = now;
     if (before.term() != now.term() || !Objects.equals(before.leader(), now.leader())) {
       if (before.role() == Role.LEADER) {
