@@ -162,6 +162,7 @@ that it is arithmetic or somebody else's.
 | [Clients among the loops](clients-among-the-loops.md) | The loops that lead get fewer connections |
 | [What each interface costs](interfaces.md) | Java, HTTP, Python and TypeScript, on small and large records |
 | [What a restart waits for](restart.md) | Dials, classes and replay, and the queue after an outage |
+| [A start at the peak](start-at-the-peak.md) | Its phases, before and after. Leaders replay first, and the 6 s are still missed by a little |
 | [A node that returns to an overloaded leader](return-under-load.md) | Catching up is paced by bytes, and what the faults at the peak gave |
 | [Clients times shards](many-nodes.md) | What grows with clients and shards |
 | [Twelve nodes on separate machines](twelve-machines.md) | They answer 186,000 of 200,000 a second, and their loops are full |
