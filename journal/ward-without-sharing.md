@@ -37,9 +37,22 @@ Reading the copies' code also showed [a bug](bugs/two-keys-in-one-slot.md).
 **The deadlock** had been [suspected](tied-beside-lanes.md#what-it-gains), and is now confirmed. With a mother for nearly every patient, and one update in 20 a move, 40 s of batches of 2,000 had five deadlocks before the change and none after it. The slowest warm batch took 1.8 s and 0.4 s.
 The ward's own mix gave none in a minute either way. By arithmetic it meets one in some hundreds of batches.
 
+## Before and after
+
+`01e388de` and the result ran side by side on the four crowded cores. These are µs of processor time for a row, in warm turns with batches of 2,000.
+
+| | the server, before | after | the node, before | after |
+| --- | --- | --- | --- | --- |
+| The ward on PostgreSQL | 233, 254, 262 | 190, 207, 221 | 98, 103, 101 | 80, 95, 96 |
+| The ward on MariaDB | 330, 314; 308, 341, 322 | **357**, 293; 295, 330, 318 | 122, 102; 110, 112, 104 | **156**, 102; 110, 113, 105 |
+| Its table without keys, trigger or events, on PostgreSQL | 45 | 46 | 44 | 44 |
+
+So MariaDB saves only round trips, and a plain table is as it was. `peak-postgres.json` and `peak-ward-mariadb.json` themselves were not run.
+
 ## What failed, or was not tried
 
 - **A wrong guess:** that the pass is slow because a busy row's versions pile up within one transaction. With 300 patients, transactions of 400 updates cost the server as much for a row as those of 4,096, or more.
 - **`RETURNING` in place of the second read** was not built. Each update is now a statement of its own, so the server would set up the row's expressions for each, where one read serves them all.
 - **Sending a pipeline while it is still being built** was not built. Building takes about 15 µs of a row's 170, and the driver has no way to send without waiting for the answers.
 - **One statement for all ten levels of slots** would spare new keys their round trips too. It needs a rule in SQL for two keys in one slot, beside the one in Java.
+- **A wrong guess:** that a late order stays late because its pass fills with the busiest entities' untied updates. A count over generated traffic gives the pass 2.2% of a stretch of 2,000 updates, 3.5% of 100,000 and 6% of 400,000. So cutting a late batch into stages was not built.
