@@ -22,4 +22,4 @@ Only the ward of `peak-ward.json`, with 100,000 entities and 25,000 updates a se
 | before | 22,500 and 23,600 | 969 and 0 | 1 |
 | after | 16,000 | 12,617 | 2 |
 
-A loss is expected, since [statements are no longer shared](no-interleaving.md) and each entity has [a second copy of its token](second-copy-of-tokens.md). Its size has yet to be measured on quiet cores, and so has a backup at the peak, which now carries kept updates.
+A loss is expected, since [statements are no longer shared](no-interleaving.md) and each entity has [a second copy of its token](second-copy-of-tokens.md). [Later runs](ward-without-sharing.md) put it at about a fifth. It has yet to be measured on quiet cores, and so has a backup at the peak, which now carries kept updates.

@@ -56,3 +56,11 @@ So MariaDB saves only round trips, and a plain table is as it was. `peak-postgre
 - **Sending a pipeline while it is still being built** was not built. Building takes about 15 µs of a row's 170, and the driver has no way to send without waiting for the answers.
 - **One statement for all ten levels of slots** would spare new keys their round trips too. It needs a rule in SQL for two keys in one slot, beside the one in Java.
 - **A wrong guess:** that a late order stays late because its pass fills with the busiest entities' untied updates. A count over generated traffic gives the pass 2.2% of a stretch of 2,000 updates, 3.5% of 100,000 and 6% of 400,000. So cutting a late batch into stages was not built.
+
+## What stands in the way
+
+**The lag target is still missed, for all that is known.** The changes have not been timed with a cluster, and even `b90c4b1f` lagged by over 4 s. The branches `ward-timed-0` and `ward-timed-1` have `lab/speed/ward-traced`, which times the phases of each batch before and after.
+
+- On one machine of 32 cores the callers already queue in the warm-up, so the ward begins with a backlog. `01e388de` drained one at 25,000 to 30,000 rows a second, and its last part at 10,000 to 15,000.
+- One batch is under way at a time. It ends with its slowest lane, and above 4,000 updates the pass and its followers come after the lanes. The deadlock was one of two reasons for that limit, which was not lifted, since that needs idle cores to time.
+- Short transactions are dear: a row costs the server about 1.7 times as much in lanes of 125 as in lanes of 500. In one run on saturated cores, the fast lane sent ten batches of 100 updates a second while the order stayed 2 s late.
