@@ -25,7 +25,7 @@ The rule that the system exists for is that a lease which runs out while its com
 does not free the lock. The first plan was to stretch the sync by freezing both followers. But then
 no majority can confirm the next grant either, so the waiter waits even if the rule is broken.
 
-`SlowSyncTest` slows the disks instead, by 4 s a sync against a lease of 2 s, and leaves the network
+`SlowSyncTest` holds the disks' syncs instead, until 2 s past a lease of 5 s, and leaves the network
 alone. To see that it can fail, we deleted the one line that stops the lease at a commit. The test
 failed as it should: the waiter had its grant while the commit was still being synced.
 

@@ -44,10 +44,10 @@ class SlowSyncTest {
               cluster.nodes().stream().map(node -> rig.machine(node.name()).hangSyncs()).toList());
       CompletableFuture<Result> commit = grant.commitAsync(Change.put("pharmacy", "\"after\""));
 
-      Duration afterExpiry = LEASE.plusSeconds(1).minusNanos(System.nanoTime() - grantedNanos);
+      Duration afterExpiry = LEASE.plusSeconds(2).minusNanos(System.nanoTime() - grantedNanos);
       Thread.sleep(Math.max(0, afterExpiry.toMillis()));
-      assertThat(commit).as("the commit, a second after the lease ended").isNotDone();
-      assertThat(waiting).as("the next grant, a second after the lease ended").isNotDone();
+      assertThat(commit).as("the commit, two seconds after the lease ended").isNotDone();
+      assertThat(waiting).as("the next grant, two seconds after the lease ended").isNotDone();
       slowDisks.run();
 
       assertThat(commit.join().version()).isEqualTo(grant.token());

@@ -1,7 +1,7 @@
 package io.fencepost.client;
 
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /** Pauses that grow, with jitter, so that clients which failed together do not retry together. */
 final class Backoff {
@@ -19,8 +19,8 @@ final class Backoff {
     this.longestNanos = longestNanos;
   }
 
-  long nextNanos() {
-    long pause = ThreadLocalRandom.current().nextLong(ceilingNanos / 2, ceilingNanos);
+  long nextNanos(RandomGenerator random) {
+    long pause = random.nextLong(ceilingNanos / 2, ceilingNanos);
     ceilingNanos = Math.min(2 * ceilingNanos, longestNanos);
     return pause;
   }

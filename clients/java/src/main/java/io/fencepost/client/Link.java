@@ -8,7 +8,6 @@ import io.fencepost.protocol.tls.Access;
 import io.fencepost.protocol.wire.RequestForms;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +78,7 @@ final class Link {
 
   /** The node has just been elected, so it lives, and calls would wait for the next attempt. */
   void hasten() {
-    reconnection.advanceTo(
-        timers.nanos() + ThreadLocalRandom.current().nextLong(HASTENED_WITHIN_NANOS));
+    reconnection.advanceTo(timers.nanos() + timers.random().nextLong(HASTENED_WITHIN_NANOS));
   }
 
   /**
@@ -247,7 +245,7 @@ final class Link {
           isShunned = timers.nanos() - silencedNanos < 2 * SHUN_NANOS;
           silencedNanos = timers.nanos();
         }
-        reconnection.setAfter(backoff.nextNanos());
+        reconnection.setAfter(backoff.nextNanos(timers.random()));
       }
       end();
     }

@@ -1,6 +1,7 @@
 package io.fencepost.client;
 
 import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
 
 /**
  * The one thread that owns a client's state, and its clock. Everything in this package that is not
@@ -18,6 +19,9 @@ interface Loop extends Executor {
 
   /** How long an answer that is read now may have waited for this thread. */
   long lagNanos();
+
+  /** For pauses that differ from other clients'. It must not be kept. */
+  RandomGenerator random();
 
   /** Any thread. */
   boolean isCurrentThread();

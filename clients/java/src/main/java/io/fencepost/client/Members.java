@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -41,12 +40,13 @@ final class Members {
   private long version;
   private long newestHeardVersion;
   private @Nullable Link hasNewest;
-  private int turn = ThreadLocalRandom.current().nextInt();
+  private int turn;
 
   Members(Function<String, Link> newLink, Timers timers, @Nullable String clusterId) {
     this.newLink = newLink;
     this.clusterId = clusterId;
     this.timers = timers;
+    turn = timers.random().nextInt();
     askedAroundNanos = timers.nanos() - ASK_AROUND_EVERY_NANOS;
     nextFetch = timers.create(this::fetchNewest);
   }
@@ -153,7 +153,7 @@ final class Members {
     if (!isMember(teller)) {
       fetchFrom(teller);
     } else if (!nextFetch.isSet()) {
-      nextFetch.setAfter(ThreadLocalRandom.current().nextLong(FETCH_WITHIN_NANOS));
+      nextFetch.setAfter(timers.random().nextLong(FETCH_WITHIN_NANOS));
     }
   }
 

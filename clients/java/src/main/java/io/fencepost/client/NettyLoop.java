@@ -11,7 +11,9 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop of a group that all clients in the process share, for as long as any is open. */
@@ -66,6 +68,11 @@ final class NettyLoop implements Loop {
   @Override
   public long nanos() {
     return System.nanoTime() - ORIGIN_NANOS;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return ThreadLocalRandom.current();
   }
 
   @Override

@@ -334,7 +334,7 @@ final class RetryingRequest {
     if (pause == null) {
       pause = new Pause(new Backoff(), router.timers().create(this::dispatch));
     }
-    pause.timer().setAfter(pause.backoff().nextNanos());
+    pause.timer().setAfter(pause.backoff().nextNanos(router.timers().random()));
   }
 
   private void refuse(Failure failure) {

@@ -108,7 +108,7 @@ final class Route {
       }
       waiting.add(call);
       if (!nextProbe.isSet()) {
-        nextProbe.setAfter(backoff.nextNanos());
+        nextProbe.setAfter(backoff.nextNanos(router.timers().random()));
       }
     }
   }
@@ -274,7 +274,7 @@ final class Route {
     if (waiting.isEmpty()) {
       return;
     }
-    nextProbe.setAfter(backoff.nextNanos());
+    nextProbe.setAfter(backoff.nextNanos(router.timers().random()));
     Link link = nextToProbe();
     if (link != null && (!isInOutage() || router.mayProbeInOutage(this))) {
       link.restraint().probes.take();

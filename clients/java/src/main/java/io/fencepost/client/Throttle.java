@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -39,6 +38,7 @@ final class Throttle implements Hold {
 
   private final TreeMap<Long, RetryingRequest> line = new TreeMap<>();
   private final Map<RetryingRequest, Long> places = new HashMap<>();
+  private final Timers timers;
   private final Timers.Timer nextTick;
   private final long slowestTickNanos;
   private final Drop drop;
@@ -55,6 +55,7 @@ final class Throttle implements Hold {
    */
   Throttle(Timers timers, long slowestTickNanos, Drop drop, Consumer<RetryingRequest> send) {
     this.slowestTickNanos = slowestTickNanos;
+    this.timers = timers;
     this.drop = drop;
     this.send = send;
     nextTick = timers.create(this::tick);
@@ -131,7 +132,7 @@ final class Throttle implements Hold {
   }
 
   private void awaitTick() {
-    nextTick.setAfter(tickNanos / 2 + ThreadLocalRandom.current().nextLong(tickNanos));
+    nextTick.setAfter(tickNanos / 2 + timers.random().nextLong(tickNanos));
   }
 
   private void sendAllowed() {

@@ -1,6 +1,7 @@
 package io.fencepost.client;
 
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 
 /**
  * All of a client's timers. Nearly every one is cancelled within milliseconds, so they are kept
@@ -22,6 +23,10 @@ final class Timers {
 
   long lagNanos() {
     return loop.lagNanos();
+  }
+
+  RandomGenerator random() {
+    return loop.random();
   }
 
   Timer create(Runnable task) {

@@ -134,7 +134,7 @@ final class UpdateOperation extends Operation<Result> {
     if (backoff == null) {
       backoff = new Backoff();
     }
-    return backoff.nextNanos();
+    return backoff.nextNanos(session.loop().random());
   }
 
   /** Runs the function on the executor, and hands its proposal back on the loop. */

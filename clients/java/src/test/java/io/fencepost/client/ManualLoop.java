@@ -3,11 +3,14 @@ package io.fencepost.client;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /** A loop with no thread, whose clock moves only when a test says so. */
 final class ManualLoop implements Loop {
   private record Task(long dueNanos, long sequence, Runnable work) {}
 
+  private final RandomGenerator random = new SplittableRandom(1);
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparing(Task::sequence));
   private long nanos;
@@ -50,6 +53,11 @@ final class ManualLoop implements Loop {
 
   void lagBy(Duration lag) {
     lagNanos = lag.toNanos();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
   }
 
   @Override

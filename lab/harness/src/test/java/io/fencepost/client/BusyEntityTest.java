@@ -53,8 +53,8 @@ class BusyEntityTest {
   void serversThatAnswerAfterSecondsDoNotAddUpTheirLeases(int count) {
     Outcome outcome = starving(count, 500, 5_000);
 
-    assertThat(outcome.healthy.waitMillis(0.5)).isLessThan(LEASE_MILLIS);
-    assertThat(outcome.healthy.waitMillis(0.99)).isLessThan(3 * LEASE_MILLIS);
+    assertThat(outcome.healthy.waitMillis(0.5)).isLessThan(LEASE_MILLIS / 2);
+    assertThat(outcome.healthy.waitMillis(0.99)).isLessThan(2 * LEASE_MILLIS);
     assertThat(outcome.starved.mostRuns).isLessThanOrEqualTo(1 + 30_000 / (int) LEASE_MILLIS);
   }
 

@@ -6,7 +6,9 @@ import io.fencepost.protocol.DescribeRequest;
 import io.fencepost.protocol.Request;
 import io.fencepost.protocol.Response;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** An application server with a real client, and its connection to a {@link SimulatedLeader}. */
@@ -16,6 +18,7 @@ final class SimulatedServer implements Loop, Transport.Stream, Caller {
   private final SimulatedLeader world;
   private final String name;
   private final long oneWayMicros;
+  private final RandomGenerator random;
   private LongSupplier lateMicros = () -> 0;
   private Transport.@Nullable Listener listener;
   private long lastHeardMicros;
@@ -24,6 +27,7 @@ final class SimulatedServer implements Loop, Transport.Stream, Caller {
   SimulatedServer(SimulatedLeader world, String name, long roundTripMicros) {
     this.world = world;
     this.name = name;
+    random = new SplittableRandom(name.hashCode());
     oneWayMicros = roundTripMicros / 2;
     client =
         Fencepost.builder(SimulatedLeader.ADDRESS)
@@ -97,6 +101,11 @@ final class SimulatedServer implements Loop, Transport.Stream, Caller {
   @Override
   public long nanos() {
     return 1_000 * world.nowMicros();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
   }
 
   @Override

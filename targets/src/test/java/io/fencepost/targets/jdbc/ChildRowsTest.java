@@ -495,7 +495,8 @@ class ChildRowsTest extends OnEachServer {
 
     assertThat(held(1).getUnfit()).contains("no key of its own");
     assertThat(held(2).getValue()).isEqualTo(text("{'name':null,'tags':[5,6]}"));
-    assertThat(held(3).getUnfit()).contains("over 1 MiB");
+    assertThat(Offers.insist(() -> target.read(List.of("3"), true)).join().get(0).getUnfit())
+        .contains("over 1 MiB");
     List<Write> batch =
         List.of(charts.next(1, "{}"), charts.next(2, "{'tags':[6]}"), charts.next(3, "{}"));
     assertThat(
@@ -533,7 +534,7 @@ class ChildRowsTest extends OnEachServer {
   }
 
   private HeldRow held(int patient) {
-    return Offers.insist(() -> target.read(List.of("" + patient), true)).join().get(0);
+    return target.read(List.of("" + patient), true).join().get(0);
   }
 
   private static String stay(String encounters) {

@@ -87,8 +87,7 @@ public final class Offers {
   }
 
   private static boolean isUntried(Answer answer) {
-    return answer.equals(Answer.getDefaultInstance())
-        || (answer.getVerdict() == VERDICT_UNSPECIFIED && answer.getMessage().startsWith(LATE));
+    return answer.equals(Answer.getDefaultInstance());
   }
 
   /** As a courier does, it offers again what met a rival's locks, or what a slow call left open. */

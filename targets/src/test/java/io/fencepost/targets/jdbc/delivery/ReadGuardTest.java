@@ -93,6 +93,23 @@ class ReadGuardTest extends OnEachServer {
     assertThat(target.check().join().toString()).contains("within arrays");
   }
 
+  @Test
+  void anEventEarlierInItsBatchDoesNotVouchForAChangedRow() {
+    Target target = giving(FIELDS, "");
+    offer(target, put("a", 1, 0, "'phone':1"), put("b", 2, 0, "'phone':1"));
+    server.execute(CHANGE);
+    List<String> before = allergies();
+
+    assertThat(
+            verdicts(
+                target,
+                onlyEvents("a", 3, 1, charge(1)),
+                put("b", 4, 2, "'phone':2"),
+                put("a", 5, 3, "'phone':2")))
+        .containsExactly(APPLIED, APPLIED, ROW_CHANGED);
+    assertThat(allergies()).isEqualTo(before);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {CHANGE, "DELETE FROM patients WHERE id = 'a'"})
   void anUpdateOfAChangedRowIsParkedAndOthersGoOn(String change) {
