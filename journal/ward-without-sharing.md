@@ -49,6 +49,18 @@ The ward's own mix gave none in a minute either way. By arithmetic it meets one 
 
 So MariaDB saves only round trips, and a plain table is as it was. `peak-postgres.json` and `peak-ward-mariadb.json` themselves were not run.
 
+## On 32 cores
+
+`b316f2ef` and `01e5edaf` are the code before and after, with `lab/speed/ward-traced`, which sends the ward 25,000 updates a second through a cluster, without the other databases. They ran in turn on a virtual machine of 32 cores, and no update failed.
+Only the last run lost under half a core, so the cluster's figures are a hint.
+
+| | cores stolen | rows a second | lag p99, s | callers' p99, ms | a target alone: rows a second, in batches of 2,000 | of 3,900 |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 0.9, 0.7, 2.2 | 24,100, 24,600, 24,400 | 16.4, 11.1, 15.4 | 50, 51, 57 | 18,800, 19,200, 20,100 | 24,900, 24,100, 26,900 |
+| after | 0.8, 0.6, 0.35 | 25,400, 24,600, 25,100 | 3.9, 4.6, 3.6 | 42, 36, 41 | 23,500, 23,800, 23,800 | 31,100, 30,800, 32,600 |
+
+**So the loss is won back,** to about what the ward did while it shared statements.
+
 ## What failed, or was not tried
 
 - **A wrong guess:** that the pass is slow because a busy row's versions pile up within one transaction. With 300 patients, transactions of 400 updates cost the server as much for a row as those of 4,096, or more.
@@ -59,7 +71,7 @@ So MariaDB saves only round trips, and a plain table is as it was. `peak-postgre
 
 ## What stands in the way
 
-**The lag target is still missed, for all that is known.** The changes have not been timed with a cluster, and even `b90c4b1f` lagged by over 4 s. The branches `ward-timed-0` and `ward-timed-1` have `lab/speed/ward-traced`, which times the phases of each batch before and after.
+**The lag target is still missed,** by a factor of 15. The ward keeps up only with batches of about 8,000, each of which takes 0.2 s. Beside the other 27 databases it was not timed again.
 
 - On one machine of 32 cores the callers already queue in the warm-up, so the ward begins with a backlog. `01e388de` drained one at 25,000 to 30,000 rows a second, and its last part at 10,000 to 15,000.
 - One batch is under way at a time. It ends with its slowest lane, and above 4,000 updates the pass and its followers come after the lanes. The deadlock was one of two reasons for that limit, which was not lifted, since that needs idle cores to time.
