@@ -34,7 +34,7 @@ public enum ReadScope {
     if (!isStoredWhole(own, path)) {
       return SOME_FIELDS;
     }
-    if (columnAt(path).matcher(read).find()) {
+    if (isReadAsColumn(own, path)) {
       return WHOLE_VALUE;
     }
     return given.stream().allMatch(it -> names(read, it)) ? SOME_FIELDS : UNKNOWN;
@@ -47,6 +47,11 @@ public enum ReadScope {
         .matcher(own.getWrite() + " " + own.getRestore())
         .results()
         .anyMatch(taken -> place.startsWith(taken.group(1) + "."));
+  }
+
+  /** Whether {@code read} gives that value straight from a column. */
+  public static boolean isReadAsColumn(OwnStatements own, List<String> path) {
+    return columnAt(path).matcher(own.getRead()).find();
   }
 
   private static Pattern columnAt(List<String> path) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.fencepost.protocol.Write;
+import io.fencepost.targets.jdbc.mariadb.Destinations;
 import io.fencepost.targets.jdbc.values.FlatFields;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -44,6 +45,11 @@ public record NamedStatement(
 
   private static final Pattern BEFORE_CAST = Pattern.compile("(?i)\\bCAST\\s*\\(\\s*$");
   private static final Pattern AFTER_CAST = Pattern.compile("(?i)\\s+AS\\b");
+
+  private static final Pattern CAST_PARAMETER =
+      Pattern.compile(
+          "(?i)\\bCAST\\s*+\\(\\s*+\\?\\s++AS\\b(?:[^()?]|\\([^()?]*+\\))*+\\)|\\?(?:::\\w++(?:\\([\\d, ]*+\\)|\\[])?)++");
+  private static final Pattern CALL = Pattern.compile("(?i)\\bCALL\\b");
 
   /** MariaDB's one statement that holds several. */
   private static final Pattern COMPOUND =
@@ -141,6 +147,15 @@ public record NamedStatement(
 
   boolean isUpdate(Dialect dialect) {
     return mainClause(dialect).regionMatches(true, 0, "UPDATE", 0, 6);
+  }
+
+  /** The parameters that it puts into a column with at most a cast. A procedure may do anything. */
+  List<String> storedAsGiven(Dialect dialect) {
+    String bare = CAST_PARAMETER.matcher(outline(dialect, sql).replace("??", "~")).replaceAll("?");
+    List<Boolean> whole = new Destinations(bare, bare).storedWhole();
+    return CALL.matcher(bare).find() || whole.size() != parameters.size()
+        ? List.of()
+        : IntStream.range(0, whole.size()).filter(whole::get).mapToObj(parameters::get).toList();
   }
 
   /** The fields that it takes from a part which has those, or the ones that they lie within. */

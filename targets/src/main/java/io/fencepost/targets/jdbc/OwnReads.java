@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
 import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.HeldRow;
@@ -35,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -79,10 +81,14 @@ public final class OwnReads {
   private final OwnStatements own;
   private final String hash;
   private final String hashOfKeys;
+  private final Supplier<List<String>> storedAsGiven;
 
   OwnReads(Dialect dialect, OwnStatements own) {
     this.dialect = dialect;
     this.own = own;
+    storedAsGiven =
+        Suppliers.memoize(
+            () -> NamedStatement.parse(dialect, own.getWrite()).storedAsGiven(dialect));
     hashOfKeys = ReadBack.hashOf(own.getKeysBytes());
     read = query("read", own.getRead(), List.of("entity"));
     hash = ReadBack.hashOf(own.getReadBytes());
@@ -113,6 +119,27 @@ public final class OwnReads {
   /** What it means that an object with the given fields lacks the missing ones. */
   public ReadScope scope(List<String> path, List<String> given, List<String> missing) {
     return ReadScope.of(own, path, given, missing);
+  }
+
+  /**
+   * Whether the statements show that a value, or one that it lies within, goes into a column and
+   * comes back as it is. Elsewhere they may give it a default, or take something out.
+   */
+  public boolean mirrors(List<String> path) {
+    String parameter = "value";
+    boolean isMirrored =
+        storedAsGiven.get().contains(parameter) && ReadScope.isReadAsColumn(own, List.of());
+    for (int depth = 1; depth <= path.size(); depth++) {
+      String name = path.get(depth - 1);
+      if (isMirrored && own.getWrite().contains("'" + name + "'")) {
+        return false;
+      }
+      parameter += "." + name;
+      isMirrored |=
+          storedAsGiven.get().contains(parameter)
+              && (!names(name) || ReadScope.isReadAsColumn(own, path.subList(0, depth)));
+    }
+    return isMirrored;
   }
 
   /** False for a statement such as {@code SELECT NULL}, which says that parts do not matter. */

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
+import io.fencepost.protocol.Answer.Verdict;
 import io.fencepost.protocol.Database;
 import io.fencepost.protocol.OwnStatements;
 import io.fencepost.protocol.Write;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArrivalsTest extends OnEachServer {
   private static final String UPDATE = "write: 'UPDATE t SET v = :value.v WHERE id = :entity'";
   private static final String CALL = "write: 'CALL put(:entity, :value.v)'";
+  private static final String QUIET =
+      "CREATE TRIGGER quiet BEFORE UPDATE ON %s FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()";
 
   ArrivalsTest(Server server) {
     super(server);
@@ -138,6 +142,56 @@ class ArrivalsTest extends OnEachServer {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFieldThatTheWriteTakesOutMayBeAdded(boolean isUnguarded) {
+    server.execute(
+        "CREATE TABLE docs (id varchar(9), doc text)", "INSERT INTO docs VALUES ('a', NULL)");
+    Target target =
+        connect(
+            """
+            {statements: {write: "UPDATE docs SET doc = %s WHERE id = :entity", unguarded: %s,
+              read: 'SELECT doc FROM docs WHERE id = :entity',
+              keys: 'SELECT id FROM docs WHERE id > :after ORDER BY id LIMIT :limit'}}"""
+                .formatted(
+                    server.either(":value::jsonb - 'ssn'", "JSON_REMOVE(:value, '$.ssn')"),
+                    isUnguarded));
+
+    assertThat(
+            verdicts(
+                target,
+                withPart("a", 1, 0, json("{'v':1}")),
+                withPart("a", 2, 1, json("{'v':1,'ssn':2}"))))
+        .containsExactly(APPLIED, APPLIED);
+  }
+
+  /** In turn the write, the read and a procedure give the default. The last passes over a null. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE t SET v = coalesce(:value.v, 0) WHERE id = :entity | v | APPLIED
+          UPDATE t SET v = :value.v WHERE id = :entity | coalesce(v, 0) | APPLIED
+          CALL fill(:entity, :value.v) | v | APPLIED
+          UPDATE t SET v = :value.v WHERE id = :entity AND v IS NULL | v | REJECTED
+          UPDATE t SET v = CAST(:value.v AS decimal(9, 0)) WHERE id = :entity AND v IS NULL | v | REJECTED
+          """)
+  void aClearedFieldMustShowOnlyIfNothingCanGiveItADefault(
+      String write, String field, Verdict due) {
+    server.execute(
+        "CREATE PROCEDURE fill(who varchar(9), n int) %s BEGIN UPDATE t SET v = coalesce(n, 0) WHERE id = who; END %s"
+            .formatted(server.either("LANGUAGE plpgsql AS $$", ""), server.either("$$", "")));
+    offer(connect("{%s}".formatted(reading(/* isUnguarded= */ false))), part("a", 1, 0, 0));
+    String options =
+        reading(/* isUnguarded= */ false)
+            .replace(CALL, "write: '%s'".formatted(write))
+            .replace("'v', v)", "'v', " + field + ")");
+    Target target = connect("{%s}".formatted(options));
+
+    assertThat(verdicts(target, withPart("a", 2, 1, json("{'note':1}")))).containsExactly(due);
+  }
+
   @Test
   void aFieldThatTheReadRespellsHidesNoOther() {
     Target target =
@@ -196,7 +250,7 @@ class ArrivalsTest extends OnEachServer {
     assumeTrue(server == Server.POSTGRES);
     server.execute(
         "INSERT INTO t VALUES ('a', 1), ('c', 1)",
-        "CREATE TRIGGER quiet BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+        QUIET.formatted("t"),
         "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN CASE WHEN NEW.v >= 0 THEN NEW END; END $$",
         "CREATE TRIGGER %s BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION refuse()"
             .formatted(refusing));
@@ -212,6 +266,40 @@ class ArrivalsTest extends OnEachServer {
                 part("c", 5, 0, -1)))
         .containsExactly(APPLIED, APPLIED, APPLIED, REJECTED, REJECTED);
     assertThat(server.query("SELECT v FROM t ORDER BY id")).containsExactly("2", "1");
+  }
+
+  /** The first makes a row that its own UPDATE cannot see, and the second skips another table's. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (:entity, 0) ON CONFLICT DO NOTHING",
+        "UPDATE bills SET v = 0"
+      })
+  void whatRunsBeforeAnUpdateDoesNotExcuseIt(String first) {
+    assumeTrue(server == Server.POSTGRES);
+    server.execute("INSERT INTO bills VALUES (0)", QUIET.formatted("t"), QUIET.formatted("bills"));
+    Target target =
+        connect(
+            "{statements: {%s}}"
+                .formatted(UPDATE.replace("UPDATE", "WITH n AS (" + first + ") UPDATE")));
+
+    assertThat(verdicts(target, part("a", 1, 0, 1))).containsExactly(REJECTED);
+  }
+
+  /** The row comes at the end of the UPDATE, as if someone else had added it just then. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", " RETURNING id"})
+  void aRowThatComesAfterItsUpdateExcusesItOnlyIfItIsRight(String end) {
+    assumeTrue(server == Server.POSTGRES);
+    server.execute(
+        QUIET.formatted("t"),
+        "CREATE FUNCTION admit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO t VALUES ('a', 0) ON CONFLICT DO NOTHING; RETURN NULL; END $$",
+        "CREATE TRIGGER admit AFTER UPDATE ON t EXECUTE FUNCTION admit()");
+    Target target =
+        connect("{statements: {%s}}".formatted(UPDATE.replace(":entity", ":entity" + end)));
+
+    assertThat(verdicts(target, part("a", 1, 0, 1))).containsExactly(REJECTED);
+    assertThat(verdicts(target, part("a", 1, 0, 0))).containsExactly(APPLIED);
   }
 
   @Test

@@ -52,7 +52,7 @@ record EarlierPart(OwnReads reads, List<String> digests) {
    *     a field that the row lacks may just have been left out
    */
   private boolean differ(List<String> path, boolean liesInWhole, JsonNode part, JsonNode row) {
-    if (part.equals(row) || (row.isMissingNode() && !liesInWhole)) {
+    if (part.equals(row) || (row.isMissingNode() && !(liesInWhole && reads.mirrors(path)))) {
       return false;
     }
     if (part.isObject() && row.isObject()) {
@@ -66,7 +66,7 @@ record EarlierPart(OwnReads reads, List<String> digests) {
       return differInMembers(path, liesInWhole || isWhole(path, List.of(), List.of()), part, row);
     }
     if (!hasContent(part) || !hasContent(row)) {
-      return hasContent(part) || hasContent(row);
+      return hasContent(part) || (hasContent(row) && reads.mirrors(path));
     }
     if (part.isNumber() && row.isNumber()) {
       return part.decimalValue().compareTo(row.decimalValue()) != 0;

@@ -231,7 +231,7 @@ public record Postgres(String url, String code) implements Dialect {
     return PostgresRedundancy.isInUse(connection)
         ? Optional.of(
             (sql, arguments) ->
-                PostgresRedundancy.explains(connection, stepOf(connection, sql, arguments)))
+                PostgresRedundancy.explains(this, connection, stepOf(connection, sql, arguments)))
         : Optional.empty();
   }
 

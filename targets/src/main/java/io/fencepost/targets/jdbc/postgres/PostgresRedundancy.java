@@ -1,10 +1,15 @@
 package io.fencepost.targets.jdbc.postgres;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fencepost.targets.jdbc.NamedStatement;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.values.Fields;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * The server's own trigger that skips a row which would not change. The count leaves such a row
@@ -25,6 +30,8 @@ final class PostgresRedundancy {
       HAVING bool_and(%s)"""
           .formatted(IS_THAT_TRIGGER);
 
+  private static final Pattern RETURNING = Pattern.compile("(?i)\\bRETURNING\\b");
+
   private PostgresRedundancy() {}
 
   static boolean isInUse(Connection connection) throws SQLException {
@@ -32,11 +39,17 @@ final class PostgresRedundancy {
         .isEmpty();
   }
 
-  /** Runs the UPDATE once more, to see which triggers it fires, and takes that back. */
-  static boolean explains(Connection connection, Step update) throws SQLException {
+  /**
+   * Runs the UPDATE once more, and takes that back. This run may see a row that the first did not,
+   * so it must show by itself that the row is right.
+   */
+  static boolean explains(Postgres dialect, Connection connection, Step update)
+      throws SQLException {
+    boolean givesRows = RETURNING.matcher(NamedStatement.outline(dialect, update.sql())).find();
+    String sql = givesRows ? update.sql() : update.sql() + "\nRETURNING 1";
     StringBuilder plan = new StringBuilder();
     Step explained =
-        Step.of("EXPLAIN (ANALYZE, TIMING OFF, FORMAT JSON) " + update.sql(), update.parameters())
+        Step.of("EXPLAIN (ANALYZE, TIMING OFF, FORMAT JSON) " + sql, update.parameters())
             .eachRow(row -> plan.append(row.getString(1)));
     Sql.await(
         connection,
@@ -45,6 +58,13 @@ final class PostgresRedundancy {
             explained.asDepartments(),
             Step.of("ROLLBACK TO SAVEPOINT fencepost_again").asDepartments(),
             Step.of("RELEASE SAVEPOINT fencepost_again").asDepartments()));
-    return !Sql.text(connection, WAS_LAST_TO_FIRE, plan.toString()).isEmpty();
+    return changedNothing(Fields.parse(plan.toString()))
+        && !Sql.text(connection, WAS_LAST_TO_FIRE, plan.toString()).isEmpty();
+  }
+
+  /** If the statement also writes elsewhere, the triggers that fired may belong to that. */
+  private static boolean changedNothing(JsonNode plan) {
+    return Collections.frequency(plan.findValuesAsText("Node Type"), "ModifyTable") == 1
+        && plan.at("/0/Plan/Actual Rows").asDouble(-1) == 0;
   }
 }
