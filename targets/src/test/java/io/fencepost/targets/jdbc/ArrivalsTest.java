@@ -192,6 +192,24 @@ class ArrivalsTest extends OnEachServer {
     assertThat(verdicts(target, withPart("a", 2, 1, json("{'note':1}")))).containsExactly(due);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Z", ".000Z"})
+  void aTimeThatTheServerRespellsMayBeRoundedButNotPassedOver(String end) {
+    assumeTrue(server == Server.POSTGRES);
+    server.execute("ALTER TABLE t ALTER v TYPE timestamptz(0) USING NULL");
+    String write = "write: 'INSERT INTO t VALUES (:entity, :value.v) ON CONFLICT DO NOTHING'";
+    Target target = connect("{%s}".formatted(reading(false).replace(CALL, write)));
+
+    assertThat(
+            verdicts(
+                target,
+                withPart("a", 1, 0, json("{'v':'2027-02-01T10:00:00" + end + "'}")),
+                withPart("a", 2, 1, json("{'v':'2027-02-01T12:00:00.4+02:00'}")),
+                withPart("b", 3, 0, json("{'v':'2027-02-01T10:00:00" + end + "'}")),
+                withPart("b", 4, 3, json("{'v':'2027-03-15T08:00:00" + end + "'}"))))
+        .containsExactly(APPLIED, APPLIED, APPLIED, REJECTED);
+  }
+
   @Test
   void aFieldThatTheReadRespellsHidesNoOther() {
     Target target =

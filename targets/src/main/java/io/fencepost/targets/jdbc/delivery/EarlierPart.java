@@ -2,6 +2,7 @@ package io.fencepost.targets.jdbc.delivery;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -11,7 +12,14 @@ import io.fencepost.targets.jdbc.OwnReads;
 import io.fencepost.targets.jdbc.values.Fields;
 import io.fencepost.targets.jdbc.values.PartDigest;
 import io.fencepost.targets.jdbc.values.RejectedValue;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -22,6 +30,9 @@ import java.util.stream.Stream;
  * @param digests of the parts that the row may have held
  */
 record EarlierPart(OwnReads reads, List<String> digests) {
+  private static final DateTimeFormatter WITH_MILLISECONDS =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
   /** Whether the row has something of it where the new part has something else. */
   boolean standsIn(ByteString row, ByteString part) throws RejectedValue {
     JsonNode held = Fields.parse(row.toStringUtf8());
@@ -33,7 +44,22 @@ record EarlierPart(OwnReads reads, List<String> digests) {
         .anyMatch(
             it ->
                 differ(List.of(it.getKey()), false, wanted.path(it.getKey()), it.getValue())
-                    && hasField(it.getKey(), it.getValue()));
+                    && (hasField(it.getKey(), it.getValue())
+                        || keptItsTime(it.getKey(), wanted.path(it.getKey()), it.getValue())));
+  }
+
+  /** A server respells a time that ends in Z, and a column may round it to a second. */
+  private boolean keptItsTime(String name, JsonNode part, JsonNode row) {
+    try {
+      Instant held = OffsetDateTime.parse(row.asText()).toInstant();
+      Instant wanted = OffsetDateTime.parse(part.asText()).toInstant();
+      return Duration.between(held, wanted).abs().toSeconds() > 0
+          && reads.mirrors(List.of(name))
+          && Stream.of(held.toString(), WITH_MILLISECONDS.format(held))
+              .anyMatch(it -> hasField(name, TextNode.valueOf(it)));
+    } catch (DateTimeException notATime) {
+      return false;
+    }
   }
 
   static boolean hasContent(JsonNode value) {
