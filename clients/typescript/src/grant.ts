@@ -19,10 +19,10 @@ export interface LockTerms {
  */
 async function waitInLine<T>(
   ask: (waitMs: () => number) => Promise<T>,
-  leaseMs: number,
+  neededMs: number,
   scope: Scope,
 ): Promise<T> {
-  const turnMs = Math.min(leaseMs, Math.floor(scope.timeoutMs / 4));
+  const turnMs = Math.min(neededMs, Math.floor(scope.timeoutMs / 4));
   try {
     return await ask(() => {
       const leftMs = scope.remainingMs();
@@ -40,6 +40,8 @@ async function waitInLine<T>(
 
 /** One turn of an entity's lock, from its arrival to its commit or release. */
 export class Grant<Parts extends object> {
+  readonly #beganMs = performance.now();
+
   private constructor(
     private readonly router: Router,
     private readonly path: string,
@@ -84,7 +86,7 @@ export class Grant<Parts extends object> {
         },
         scope,
       );
-    const inLine = waitInLine(ask, leaseMs, scope);
+    const inLine = waitInLine(ask, Math.min(router.turnTimes.neededMs(), leaseMs), scope);
     // To give that request up would lose its place in line. But its connection may have died in
     // silence, and a lock that is free shows it.
     const ifFree = async () => {
@@ -128,9 +130,9 @@ export class Grant<Parts extends object> {
    * @param update a JSON object as text, so that every copy is the same whatever the application
    * does later
    */
-  commit(update: string, call: Scope): Promise<number> {
+  async commit(update: string, call: Scope): Promise<number> {
     const body = `{"token":${this.token},${update.slice(1)}`;
-    return this.router.send(
+    const saved = await this.router.send(
       {
         kind: "commit",
         nextCopy: () => ({
@@ -143,6 +145,8 @@ export class Grant<Parts extends object> {
       },
       call,
     );
+    this.router.turnTimes.add(this.#beganMs);
+    return saved;
   }
 
   /**
@@ -150,6 +154,7 @@ export class Grant<Parts extends object> {
    * commit in doubt, since the leader ignores it once it has accepted that.
    */
   release(): void {
+    this.router.turnTimes.add(this.#beganMs);
     const scope = Scope.begin(this.leaseMs);
     const release = post(this.path, "release", { token: this.token });
     void this.router.tell(release, scope).finally(() => scope.end());

@@ -3,6 +3,7 @@ import { RefusedError, UnknownOutcomeError } from "./errors.js";
 import { MadeUpKeys } from "./keys.js";
 import { Link, type Fate, type HttpRequest } from "./link.js";
 import { Backoff, type Scope } from "./scope.js";
+import { TurnTimes } from "./turn-times.js";
 
 /** A node waits 3 s for an election, so a copy gets longer than that before another is sent. */
 const PATIENCE_IN_SILENCES = 2.5;
@@ -40,6 +41,7 @@ export class Router {
   readonly patienceMs: number;
   readonly keys = new MadeUpKeys();
   readonly clientName = crypto.randomUUID();
+  readonly turnTimes = new TurnTimes();
 
   constructor(origins: readonly string[], silenceMs: number, dispatcher?: object) {
     this.#links = origins.map((origin) => new Link(origin, silenceMs, dispatcher));

@@ -307,17 +307,18 @@ describe("outcomes", { concurrency: true }, () => {
   it("goes to the back of the line when it is short of time, under the same name", async (t) => {
     const timedOut = refusal(409, { outcome: "refused", code: "LOCK_TIMEOUT" });
     const proxies = await Proxies.start(t, async (request) => {
-      if (request.kind === "lock" && request.index === 0) {
+      if (request.kind === "lock" && request.index === 1) {
         return sleep(10_000, timedOut);
       }
       return request.forward();
     });
     const client = connect(proxies.urls, { silenceMs: 60_000, timeoutMs: 20_000, leaseMs: 5_000 });
+    await client.update(newKey(), () => sleep(2_600, {}));
     assert.ok((await client.update(newKey(), visit)).changed);
 
     const locks = proxies.exchanges.filter(({ kind }) => kind === "lock");
     const names = new Set(locks.map(({ head }) => /fencepost-client: (.+)/i.exec(head)?.[1]));
-    assert.ok(JSON.parse(locks[0]?.body ?? "").wait_ms <= 15_000);
+    assert.ok(JSON.parse(locks[1]?.body ?? "").wait_ms <= 15_000);
     assert.ok(names.size === 1 && !names.has(undefined));
   });
 

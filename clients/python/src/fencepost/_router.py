@@ -10,7 +10,7 @@ from ._budget import RetryBudget
 from ._errors import RefusedError, UnknownOutcomeError
 from ._keys import MadeUpKeys
 from ._link import Answer, Copy, Link, NoAnswer
-from ._timing import Deadline, backoff
+from ._timing import Deadline, TurnTimes, backoff
 from ._values import Body
 
 T = TypeVar("T")
@@ -42,6 +42,7 @@ class Router:
         self._turn = random.randrange(len(links))
         self._budget = RetryBudget()
         self.keys = MadeUpKeys()
+        self.turn_times = TurnTimes()
         self.client_name = secrets.token_hex(8)
         self.patience_seconds = _PATIENCE_IN_SILENCES * silence_seconds
 

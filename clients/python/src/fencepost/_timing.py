@@ -2,10 +2,13 @@ import math
 import random
 import time
 from collections.abc import Iterator
+from contextlib import contextmanager
 
 # The monotonic clock stands still while a machine is suspended, and the nodes forget a patch's key
 # after a day. So a call also ends once the wall clock is this far past its beginning.
 _LONGEST_CALL_SECONDS = 3600
+
+_TURN_MEMORY_SECONDS = 10
 
 
 class Deadline:
@@ -25,6 +28,27 @@ class Deadline:
 
     def cap(self, seconds: float) -> float:
         return min(seconds, self.seconds_left())
+
+
+class TurnTimes:
+    """How long this client's turns have lately taken. Threads may lose each other's entries, which does no harm."""
+
+    def __init__(self) -> None:
+        self._longest = self._longest_ended = 0.0
+
+    @contextmanager
+    def timing(self) -> Iterator[None]:
+        began = time.monotonic()
+        try:
+            yield
+        finally:
+            ended = time.monotonic()
+            if ended - began >= self._longest or ended - self._longest_ended > _TURN_MEMORY_SECONDS:
+                self._longest, self._longest_ended = ended - began, ended
+
+    def needed_ms(self) -> int:
+        """Twice the longest, since the grant must travel too. It is 0 before the first turn."""
+        return math.ceil(2 * self._longest * 1000)
 
 
 def backoff() -> Iterator[float]:

@@ -47,7 +47,8 @@ class Update:
                 raise
             result = lacked = None
             try:
-                result = self._take_turn(grant)
+                with self.background.router.turn_times.timing():
+                    result = self._take_turn(grant)
             except UnknownPartError as error:
                 if error.reason or set(error.databases).isdisjoint(grant.record.unknown_parts):
                     raise
@@ -117,7 +118,7 @@ class Update:
 
     async def _wait_in_line(self) -> Grant:
         """A call that is short of time goes to the back, or a long line would serve only calls that are about to time out."""
-        turn_ms = min(self.lease_ms, self.deadline.timeout_ms // 4)
+        turn_ms = min(self.background.router.turn_times.needed_ms(), self.lease_ms, self.deadline.timeout_ms // 4)
 
         def wait_ms() -> int:
             left = self.deadline.millis_left()
@@ -162,6 +163,9 @@ class Update:
                 await asyncio.sleep(sent + grant.lease_ms / 1000 / _RENEWALS_PER_LEASE - time.monotonic())
                 sent = time.monotonic()
                 await self.background.router.send("renew", lambda: renewal, lambda _: True, self.deadline)
+        if self.deadline.is_over():
+            # The function may run on for long. A lease that ran out would cost this client's other calls their places.
+            self._release(grant)
 
 
 def _grant_in(body: Body) -> Grant | None:

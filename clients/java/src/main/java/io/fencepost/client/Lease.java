@@ -23,6 +23,7 @@ final class Lease {
   private final String entity;
   private final String actor;
   private final long token;
+  private final long beganNanos;
   private final long renewalNanos;
   private final Timers.Timer nextRenewal;
   private Runnable onLost = () -> {};
@@ -34,6 +35,7 @@ final class Lease {
     this.router = router;
     this.entity = entity;
     token = granted.getToken();
+    beganNanos = router.timers().nanos();
     renewalNanos = TimeUnit.MILLISECONDS.toNanos(granted.getLeaseMs()) / RENEWALS_PER_LEASE;
     nextRenewal = router.timers().create(this::renew);
   }
@@ -63,7 +65,10 @@ final class Lease {
             router,
             entity,
             route -> Request.newBuilder().setActor(actor).setCommit(message),
-            saved -> onSaved.run(),
+            saved -> {
+              ended();
+              onSaved.run();
+            },
             failure -> {
               // A refusal that is not settled leaves the grant held.
               release();
@@ -84,11 +89,16 @@ final class Lease {
 
   /** Sent only once: if it is lost, the lease ends the grant. */
   void release() {
+    ended();
     stopRenewing();
     Route route = router.routeTo(KeyHash.of(entity));
     if (route != null) {
       route.tell(RetryingRequest.release(entity, token));
     }
+  }
+
+  private void ended() {
+    router.turnTimes().add(beganNanos, router.timers().nanos());
   }
 
   private void renew() {

@@ -43,15 +43,11 @@ final class LocalWaiters {
       @Nullable List<String> only,
       String actor) {
     static Key of(UpdateOperation caller) {
-      return of(caller, caller.worksAhead());
-    }
-
-    static Key of(UpdateOperation caller, boolean ahead) {
       return new Key(
           caller.entity,
           caller.options.lease(),
           caller.options.autoRenew(),
-          ahead,
+          caller.worksAhead(),
           caller.options.lockAfterDelivery(),
           caller.options.only(),
           caller.options.actor());
@@ -66,12 +62,7 @@ final class LocalWaiters {
     return ++callersBegun;
   }
 
-  /** While this client is too slow for previews, a new caller shares the grant of a rerun. */
   void join(UpdateOperation caller) {
-    Line reruns = caller.worksAhead() ? lines.get(Key.of(caller, /* ahead= */ false)) : null;
-    if (reruns != null && reruns.waiting.next().wasHeldUp()) {
-      caller.lockFirstFromNowOn();
-    }
     Line line = lines.computeIfAbsent(Key.of(caller), Line::new);
     line.waiting.addLast(caller);
     line.requestLock();
@@ -106,7 +97,7 @@ final class LocalWaiters {
 
   private final class Line {
     private final Key key;
-    private final CallerQueue waiting = new CallerQueue();
+    private final Deque<UpdateOperation> waiting = new ArrayDeque<>(2);
     private @Nullable RetryingRequest lock;
     private long begunBeforeLock;
 
@@ -122,7 +113,7 @@ final class LocalWaiters {
         lock =
             new RetryingRequest(
                     router, key.entity(), route -> nextCopy(), this::granted, this::failed)
-                .asNewWork(() -> waiting.longest(Operation::remainingNanos));
+                .asNewWork(this::remainingNanos);
         lock.dispatch();
       }
     }
@@ -130,29 +121,42 @@ final class LocalWaiters {
     private Request.Builder nextCopy() {
       // Only the latest copy's answer is ever heard.
       begunBeforeLock = callersBegun;
-      UpdateOperation next = waiting.next();
       Lock.Builder kind =
           Lock.newBuilder()
               .setCallers(Math.min(waiting.size(), Limits.MAX_TURN_UPDATES))
-              .setAhead(key.ahead())
-              .setRerun(next.isRerun());
-      return Lease.lock(next, waiting.longest(Operation::waitNanos), kind);
+              .setAhead(key.ahead());
+      long waitNanos = Math.max(waiting.getFirst().waitNanos(), waiting.getLast().waitNanos());
+      return Lease.lock(waiting.getFirst(), waitNanos, kind);
+    }
+
+    private long remainingNanos() {
+      return Math.max(waiting.getFirst().remainingNanos(), waiting.getLast().remainingNanos());
     }
 
     private void granted(Response response) {
       lock = null;
+      refuseThoseShortOfTime();
       Granted granted = response.getGranted();
       Deque<UpdateOperation> callers = takeTurn(granted.getTokens());
       new Turn(router, LocalWaiters.this, granted, begunBeforeLock, callers).start();
       requestLock();
     }
 
+    /** They cannot go to the back, since an older update would then be saved over a newer one. */
+    private void refuseThoseShortOfTime() {
+      while (waiting.size() > 1
+          && waiting.getFirst().isShortOfTime()
+          && !waiting.getLast().isShortOfTime()) {
+        waiting.removeFirst().giveUp();
+      }
+    }
+
     private Deque<UpdateOperation> takeTurn(int tokens) {
       Deque<UpdateOperation> callers = new ArrayDeque<>(Math.min(tokens, waiting.size()));
-      callers.add(waiting.removeNext());
+      callers.add(waiting.removeFirst());
       if (!callers.getFirst().runsAlone()) {
-        while (callers.size() < tokens && !waiting.isEmpty() && !waiting.next().runsAlone()) {
-          callers.add(waiting.removeNext());
+        while (callers.size() < tokens && !waiting.isEmpty() && !waiting.getFirst().runsAlone()) {
+          callers.add(waiting.removeFirst());
         }
       }
       return callers;
@@ -162,7 +166,9 @@ final class LocalWaiters {
       lock = null;
       // Each caller has a timeout of its own, and those who are still here have time left.
       if (!failure.isRefusal(Code.LOCK_TIMEOUT)) {
-        waiting.removeAll().forEach(caller -> refuse(caller, failure));
+        List<UpdateOperation> all = List.copyOf(waiting);
+        waiting.clear();
+        all.forEach(caller -> refuse(caller, failure));
       }
       requestLock();
     }

@@ -59,8 +59,8 @@ abstract class Operation<T> {
   }
 
   /**
-   * Whether a turn would come too late to be of much use. Such a call goes to the back. Otherwise
-   * each turn of a long line would go to a call that is about to time out, and none would be saved.
+   * Whether a turn would come too late. Such a call loses its place. Otherwise each turn of a long
+   * line would go to a call that is about to time out, and none would be saved.
    */
   final boolean isShortOfTime() {
     return remainingNanos() <= turnNanos();
@@ -73,7 +73,8 @@ abstract class Operation<T> {
   }
 
   private long turnNanos() {
-    return Math.min(options.lease().toNanos(), options.timeout().toNanos() / 4);
+    long mostNanos = Math.min(options.lease().toNanos(), options.timeout().toNanos() / 4);
+    return Math.min(session.router().turnTimes().neededNanos(), mostNanos);
   }
 
   final void start() {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardRouter {
   private final Timers timers;
+  private final TurnTimes turnTimes = new TurnTimes();
   private final Members members;
   private final Map<Integer, Route> routesByShard = new HashMap<>();
   private final TreeMap<Long, Route> routesByFirstHash = new TreeMap<>();
@@ -32,6 +33,10 @@ final class ShardRouter {
     this.timers = timers;
     probesInOutage = new Ration(timers, TimeUnit.SECONDS.toNanos(1));
     members = new Members(address -> new Link(address, transport, timers, this), timers, clusterId);
+  }
+
+  TurnTimes turnTimes() {
+    return turnTimes;
   }
 
   Timers timers() {

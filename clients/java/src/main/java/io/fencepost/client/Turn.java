@@ -220,9 +220,6 @@ final class Turn implements UpdateOperation.Stage {
     boolean unknown = failure instanceof UnknownOutcomeException;
     List<UpdateOperation> again = new ArrayList<>();
     for (Answer answer : awaitingCommit) {
-      if (failure.isRefusal(Code.FENCED)) {
-        answer.caller().fenced();
-      }
       if (blameless || !answer.result().changed()) {
         again.add(answer.caller());
       } else if (unknown || (updates.size() == 1 && vouchesFor(answer.caller()))) {

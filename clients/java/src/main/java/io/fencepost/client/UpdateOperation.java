@@ -21,8 +21,6 @@ final class UpdateOperation extends Operation<Result> {
   private long number;
   private boolean alone;
   private boolean needsLock;
-  private boolean wasFenced;
-  private volatile long runNanos;
   private @Nullable UnknownPartException lacked;
   private @Nullable Backoff backoff;
 
@@ -96,20 +94,6 @@ final class UpdateOperation extends Operation<Result> {
     needsLock = true;
   }
 
-  /** Whether it has had a turn, or waits with a caller that has. */
-  boolean isRerun() {
-    return needsLock;
-  }
-
-  void fenced() {
-    wasFenced = true;
-  }
-
-  /** Whether it lost a turn although its function was quick, so that this client is slow. */
-  boolean wasHeldUp() {
-    return wasFenced && runNanos < Turn.TICKS_TO_START * Turn.TICK_NANOS;
-  }
-
   /** Whether that run of the function read or would write a part that its record did not know. */
   boolean lacksPart(EntityRecord record, Proposal proposal) {
     lacked = null;
@@ -153,15 +137,10 @@ final class UpdateOperation extends Operation<Result> {
       reply.accept(new Proposal(null, null));
       return;
     }
-    long beganNanos = session.loop().nanos();
     try {
       function
           .apply(record)
-          .whenComplete(
-              (change, thrown) -> {
-                runNanos = session.loop().nanos() - beganNanos;
-                reply.accept(propose(change, thrown));
-              });
+          .whenComplete((change, thrown) -> reply.accept(propose(change, thrown)));
     } catch (Throwable thrown) {
       reply.accept(new Proposal(null, thrown));
     }

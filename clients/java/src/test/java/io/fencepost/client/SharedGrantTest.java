@@ -81,6 +81,38 @@ class SharedGrantTest extends ScriptedCluster {
     }
   }
 
+  /** After a turn of 100 ms, an older and a newer writer get a grant when the older has so long. */
+  private List<CompletableFuture<Result>> grantedWith(Duration left) {
+    writer();
+    first.grantNext(5);
+    loop.advance(Duration.ofMillis(100));
+    first.save(first.expect(COMMIT));
+    Options brief = Options.DEFAULTS.withTimeout(Duration.ofMillis(1_200));
+    var older = client.updateAsync(PATIENT, brief, ScriptedCluster::noteVersion);
+    var newer = writer();
+    Request lock = first.expect(LOCK);
+    loop.advance(brief.timeout().minus(left));
+    first.grant(lock, 10, 2);
+    first.save(first.expect(COMMIT));
+    return List.of(older, newer);
+  }
+
+  @Test
+  void aCallerThatHasTimeForATurnKeepsItsPlace() {
+    var writers = grantedWith(Duration.ofMillis(250));
+
+    assertSaved(writers.get(0), 10);
+    assertSaved(writers.get(1), 11);
+  }
+
+  @Test
+  void aCallerThatIsPassedForWantOfTimeIsNeverSaved() {
+    var writers = grantedWith(Duration.ofMillis(50));
+
+    assertRefused(writers.get(0), Code.LOCK_TIMEOUT);
+    assertSaved(writers.get(1), 10);
+  }
+
   @Test
   void callersBeyondTheGrantsTokensQueueAgainWithoutWaitingForTheCommit() {
     writer();

@@ -1,5 +1,6 @@
 package io.fencepost.core.reign;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class EntityLock {
   final String entity;
 
-  final WaitingLine waiters = new WaitingLine();
+  /** In order of arrival. */
+  final LinkedHashSet<Waiter> waiters = new LinkedHashSet<>();
 
   /** The leader's own turns, which come before all waiters. */
   List<Consumer<EntityLock>> ownTurns = List.of();
@@ -33,5 +35,9 @@ final class EntityLock {
 
   EntityLock(String entity) {
     this.entity = entity;
+  }
+
+  @Nullable Waiter firstWaiter() {
+    return waiters.isEmpty() ? null : waiters.iterator().next();
   }
 }

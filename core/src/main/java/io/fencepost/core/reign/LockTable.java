@@ -9,18 +9,18 @@ import io.fencepost.protocol.BusyEntity;
 import io.fencepost.protocol.Code;
 import io.fencepost.protocol.Failure;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who has each entity's lock, and who is next in its {@link WaitingLine}. It lives in the leader's
+ * Who has each entity's lock, and who is next: first come, first served. It lives in the leader's
  * memory only, so a new reign voids every grant. Waiting costs a place in a list and a timer.
  */
 final class LockTable {
@@ -47,7 +47,6 @@ final class LockTable {
   private final Settings settings;
   private final Share share;
   private final Timers timers;
-  private final LongSupplier nanoClock;
   private final Function<Waiter, Turns> turnsFor;
   private final Consumer<Grant> previewIsWaitedFor;
   private int waiters;
@@ -63,7 +62,6 @@ final class LockTable {
     this.settings = settings;
     this.share = share;
     this.timers = timers;
-    nanoClock = timers.nanoClock();
     this.turnsFor = turnsFor;
   }
 
@@ -132,7 +130,7 @@ final class LockTable {
     if (lock == null) {
       return;
     }
-    for (Waiter waiter : lock.waiters.all()) {
+    for (Waiter waiter : lock.waiters) {
       if (waiter.call.request().getId() == cancel.request().getId()
           && waiter.call.caller().equals(cancel.caller())
           && !waiter.isPatch()) {
@@ -151,7 +149,6 @@ final class LockTable {
    */
   void passOn(EntityLock lock, long entry) {
     lock.grant = null;
-    lock.waiters.turnEnded(nanoClock);
     ended.add(new Ended(lock, entry));
     // A turn may end as it begins, thousands of times in a row. The outermost call does them all.
     if (ended.size() == 1) {
@@ -161,13 +158,13 @@ final class LockTable {
     }
   }
 
-  /** The next waiter, once those who have gone are dropped. It stays in the queue. */
+  /** The first waiter, once those who have gone are dropped. It stays in the queue. */
   @Nullable Waiter peek(EntityLock lock) {
-    Waiter first = lock.waiters.next(nanoClock);
+    Waiter first = lock.firstWaiter();
     while (first != null && first.call.caller().isGone()) {
       leave(lock, first);
       drop(first, GONE);
-      first = lock.waiters.next(nanoClock);
+      first = lock.firstWaiter();
     }
     return first;
   }
@@ -183,14 +180,12 @@ final class LockTable {
 
   /** Drops the other waiters of the silent client. If it lives, it asks again. */
   void leaseRanOut(Grant grant) {
-    EntityLock lock = grant.lock;
-    lock.waiters.leaseRanOut(nanoClock);
     if (grant.client == 0) {
       return;
     }
-    for (Waiter waiter : lock.waiters.all()) {
+    for (Waiter waiter : new ArrayList<>(grant.lock.waiters)) {
       if (waiter.client() == grant.client) {
-        leave(lock, waiter);
+        leave(grant.lock, waiter);
         drop(waiter, SILENT);
       }
     }
@@ -199,7 +194,7 @@ final class LockTable {
   /** Frees the places of all waiters who have gone, wherever they stand. */
   void dropGone() {
     for (EntityLock lock : contended()) {
-      for (Waiter waiter : lock.waiters.all()) {
+      for (Waiter waiter : new ArrayList<>(lock.waiters)) {
         if (waiter.call.caller().isGone()) {
           leave(lock, waiter);
           drop(waiter, GONE);
@@ -210,7 +205,7 @@ final class LockTable {
 
   void end() {
     for (EntityLock lock : locks.values()) {
-      lock.waiters.all().forEach(waiter -> waiter.call.fail(Failures.NOT_LEADER));
+      lock.waiters.forEach(waiter -> waiter.call.fail(Failures.NOT_LEADER));
     }
   }
 
@@ -225,7 +220,7 @@ final class LockTable {
   long longestWaitMillis() {
     long longest = 0;
     for (EntityLock lock : contended()) {
-      Waiter first = lock.waiters.oldest();
+      Waiter first = lock.firstWaiter();
       if (first != null && first.patience != null) {
         longest = Math.max(longest, first.waitMillis() - timers.millisUntil(first.patience));
       }
@@ -283,14 +278,11 @@ final class LockTable {
     if (lock.accepted.isEmpty() || (turns.worksAhead() && lock.accepted.hasRoom())) {
       leave(lock, next);
       begin(turns, lock, next, entry >= next.firstLaterEntry);
-    } else {
-      lock.waiters.waitFor(next, nanoClock);
     }
   }
 
-  private void begin(Turns turns, EntityLock lock, Waiter waiter, boolean confirmed) {
+  private static void begin(Turns turns, EntityLock lock, Waiter waiter, boolean confirmed) {
     lock.holder = waiter.call.origin();
-    lock.waiters.turnBegan(waiter, nanoClock);
     turns.begin(lock, waiter, confirmed);
   }
 

@@ -16,11 +16,8 @@ import java.util.Queue;
  * only while it is open, so that commit is saved only if the very record that it saw was saved.
  */
 final class Previews implements Turns {
-  /** While others wait, a preview stays open for this many times as long as the median one. */
+  /** While others wait, a preview stays open for this many times as long as previews usually do. */
   private static final int TURNAROUNDS_TO_LAPSE = 8;
-
-  /** Each preview moves the estimate of the median by this factor. */
-  private static final double STEP = 1 + 1.0 / 64;
 
   private static final int MAX_DOUBLINGS = 6;
 
@@ -33,9 +30,7 @@ final class Previews implements Turns {
   private final Queue<Wanted> gathered = new ArrayDeque<>();
   private List<Wanted> toRead = new ArrayList<>();
   private int begun;
-
-  /** By a mean it would grow with a few slow callers, until their previews no longer lapsed. */
-  private double usualLapseMillis = Limits.LEAST_PREVIEW_MILLIS;
+  private double turnaroundNanos;
 
   Previews(Context reign, Grants grants, ReadAhead readAhead) {
     this.reign = reign;
@@ -120,10 +115,7 @@ final class Previews implements Turns {
   /** Its commit has been accepted. */
   void used(Grant preview) {
     double millis = ageNanos(preview) / 1e6;
-    usualLapseMillis =
-        TURNAROUNDS_TO_LAPSE * millis > usualLapseMillis
-            ? usualLapseMillis * STEP
-            : Math.max(Limits.LEAST_PREVIEW_MILLIS, usualLapseMillis / STEP);
+    turnaroundNanos += (ageNanos(preview) - turnaroundNanos) / 256;
     if (preview.lock.lapseDoublings > 0 && 4 * millis < lapseMillis(preview.lock)) {
       preview.lock.lapseDoublings--;
     }
@@ -182,7 +174,9 @@ final class Previews implements Turns {
   }
 
   private double lapseMillis(EntityLock lock) {
-    return usualLapseMillis * (1 << lock.lapseDoublings);
+    double usualMillis =
+        Math.max(Limits.LEAST_PREVIEW_MILLIS, TURNAROUNDS_TO_LAPSE * turnaroundNanos / 1e6);
+    return usualMillis * (1 << lock.lapseDoublings);
   }
 
   private long ageNanos(Grant preview) {

@@ -21,10 +21,6 @@ final class Timers {
     this.nanoClock = nanoClock;
   }
 
-  LongSupplier nanoClock() {
-    return nanoClock;
-  }
-
   Timer after(long millis, Runnable action) {
     Timer timer = new Timer(nanoClock.getAsLong() + millis * 1_000_000, made++, action);
     timers.add(timer);

@@ -13,9 +13,6 @@ final class Waiter {
   /** Log entries from this one on were proposed after it arrived. */
   final long firstLaterEntry;
 
-  /** In its {@link WaitingLine}. */
-  long place;
-
   /** Set if it had to queue. */
   Timers.@Nullable Timer patience;
 
@@ -42,10 +39,6 @@ final class Waiter {
   /** It is 0 unless the client renews its leases, and has named itself. */
   long client() {
     return call.request().getLock().getClient();
-  }
-
-  boolean isRerun() {
-    return call.request().getLock().getRerun();
   }
 
   boolean waitsForDelivery() {

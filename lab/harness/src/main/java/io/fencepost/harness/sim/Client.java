@@ -104,7 +104,7 @@ final class Client {
             .setCallers(world.oneOf(0, 0, 1, 5))
             .setAhead(worksAhead && world.chance(0.8));
     if (worksAhead) {
-      lock.setRerun(lock.getCallers() == 1).setClient(number % 3);
+      lock.setClient(number % 3);
     }
     if (hasEvents && world.chance(0.25)) {
       lock.addAllWaitFor(someDatabases());

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Within a reign, and by its leader's clock: grants go out first come, first served, and each lasts
  * as long as its holder was told. A preview may lapse before that, but not at once. Only a caller
- * that waits for delivery may be overtaken, or a rerun by one that is none.
+ * that waits for delivery may be overtaken.
  */
 final class LeaseCheck {
   private static final long NANOS_PER_MILLI = 1_000_000;
@@ -60,8 +60,6 @@ final class LeaseCheck {
   /** The last to arrive of those who have had a grant. */
   private final Map<Place, Long> latestServed = new HashMap<>();
 
-  private final Map<Place, Long> latestRerun = new HashMap<>();
-
   LeaseCheck(World world, Settings settings) {
     this.world = world;
     this.settings = settings;
@@ -107,20 +105,15 @@ final class LeaseCheck {
   private void granted(Exchange exchange, Granted grant) {
     Lease lease = new Lease(exchange, grant);
     byToken.put(grant.getToken(), lease);
-    Place place = new Place(exchange.reign(), exchange.entity());
-    Lease before = latest.put(place, lease);
-    boolean awaits = exchange.request().getLock().getWaitForCount() > 0;
-    boolean isRerun = exchange.request().getLock().getRerun();
-    boolean isBehindARerun = latestRerun.getOrDefault(place, -1L) > exchange.order();
-    if (isRerun) {
-      latestRerun.merge(place, exchange.order(), Math::max);
-    }
-    if (latestServed.merge(place, exchange.order(), Math::max) > exchange.order()) {
+    Lease before = latest.put(new Place(exchange.reign(), exchange.entity()), lease);
+    if (latestServed.merge(
+            new Place(exchange.reign(), exchange.entity()), exchange.order(), Math::max)
+        > exchange.order()) {
       Rule.LOCKS.require(
-          awaits || (isRerun && !isBehindARerun),
+          exchange.request().getLock().getWaitForCount() > 0,
           "a waiter for %s was overtaken",
           exchange.entity());
-      world.saw(awaits ? Sighting.AWAITED_ASIDE : Sighting.RERUN_OVERTAKEN);
+      world.saw(Sighting.AWAITED_ASIDE);
     }
     if (before == null) {
       return;

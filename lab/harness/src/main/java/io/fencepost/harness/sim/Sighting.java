@@ -22,7 +22,6 @@ public enum Sighting {
   PREVIEW_OF_UNDURABLE_WRITE,
   PREVIEW_OF_STALE_RECORD,
   PREVIEW_LAPSED,
-  RERUN_OVERTAKEN,
   COMMITS_SHARED_A_TURN,
   SHARED_TURN,
   SAVED_AFTER_LEASE_RAN_OUT,
@@ -76,7 +75,7 @@ public enum Sighting {
   }
 
   public boolean needsPreviews() {
-    return name().startsWith("PREVIEW") || this == COMMITS_SHARED_A_TURN || this == RERUN_OVERTAKEN;
+    return name().startsWith("PREVIEW") || this == COMMITS_SHARED_A_TURN;
   }
 
   public boolean needsRaft() {

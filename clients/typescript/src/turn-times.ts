@@ -1,0 +1,20 @@
+const MEMORY_MS = 10_000;
+
+/** How long this client's turns have lately taken, from the grant's arrival to its end. */
+export class TurnTimes {
+  #longestMs = 0;
+  #longestEndedMs = 0;
+
+  add(beganMs: number): void {
+    const endedMs = performance.now();
+    if (endedMs - beganMs >= this.#longestMs || endedMs - this.#longestEndedMs > MEMORY_MS) {
+      this.#longestMs = endedMs - beganMs;
+      this.#longestEndedMs = endedMs;
+    }
+  }
+
+  /** Twice the longest, since the grant must travel too. It is 0 before the first turn. */
+  neededMs(): number {
+    return Math.ceil(2 * this.#longestMs);
+  }
+}
