@@ -90,7 +90,7 @@ that it is arithmetic or somebody else's.
 | [Growing under the peak](moving.md) | The cleaners and six shards on three nodes did the harm, not the copies. Whole shards now move before they split |
 | [The collector](collector.md) | Shenandoah, a touched heap, and fewer threads to wake |
 | [Finding the stalls](quiet-disk.md) | Deleted files and bursts of writing held up the log, and two API loops were too few |
-| [A busy entity among slow callers](busy-entity.md) | Its rate hangs on the round trip, and not on the commit. Reruns get half of its time at most |
+| [A busy entity among slow callers](busy-entity.md) | Its rate hangs on the round trip, and not on the commit. Letting others pass reruns was undone |
 | [The convoy](convoy.md) | 5,000 writers go eight times as fast as ten, but a hand-over beside the peak is still too slow |
 | [Updates that get stuck](stuck-updates.md) | The target names the one write that fails, and the courier retries it apart. A batch waits for one locked row, and finds the rest without waiting |
 | [The backlog](backlog.md) | By entity, not a single line: fresh updates arrive in a tenth of a second instead of seconds, at a price |

@@ -24,61 +24,50 @@ Each function must see the result of the one before, so nothing lets two clients
 | --- | --- | --- | --- | --- | --- |
 | p50 and p99, ms | 92 and 131 | 98 and 156 | 126 and 250 | 694 and 946 | 1,859 and 2,377 |
 
-Slow callers took far more than their share of that time, for three reasons.
+## What we kept
 
-1. A preview lapsed after eight times the shard's *mean* preview. A tenth of slow clients raised that mean until their own previews no longer lapsed.
-2. Reruns stood in line with everybody else, and each held the entity for up to a lease.
-3. A starved client asked for a new preview with each call, although its last had just lapsed.
+An entity's previews last twice as long after each turn in which a late commit came, and half as long after a quick one. If all callers are slow, lapses only waste their time.
+We call that the doubling. [The fix of QE3](bugs/QE3-turns-for-callers-without-time.md) needs it.
 
-## What we changed
+## What we undid
 
-- A preview lapses after eight times the *median*.
-- A rerun says so in its request. After one has had its turn, others may pass the next for as long as it held them up, or three times that if its lease ran out. It overtakes nobody. After a turn that was used, the passing also ends once the others have caught up.
-- While a client waits to rerun a function that was quick, its new calls for that entity share that grant.
-- An entity's previews last twice as long after each turn in which a late commit came, and half as long after a quick one. If all callers are slow, lapses only waste their time.
+Three more changes were in the project for an hour. Their code is at 5d4069eb, on the branch `lost/passing-reruns`.
 
-| the healthy callers' p50 and p99, ms | before | after | the starved callers |
+- **The passing.** After a rerun's turn, others could pass the next rerun for as long as that one had held them up, or three times that if its lease ran out.
+- **The median.** A preview lapsed after eight times the shard's median preview, in place of the mean, which slow clients raise.
+- **The sharing.** While a slow client waited to rerun, its new calls for that entity shared that grant.
+
+The passing gained much in the model, but it narrowed the promises P23 and P24, and real processes did not confirm the gain.
+An independent check then showed that it starved healthy callers ([TS1](bugs/TS1-dead-holder-starves-reruns.md), [TS2](bugs/TS2-lock-first-call-is-passed.md)). So waiters are served in order of arrival again, and we measured the other parts without it.
+
+| the healthy callers' p50 and p99, ms | 01e388de | all four | **the doubling alone, as now** | with the median | with the sharing | with both |
+| --- | --- | --- | --- | --- | --- | --- |
+| one client answers after 0.5 to 5 s | 108 and 2,131 | 107 and 2,154 | 112 and 2,127 | 109 and 2,130 | 111 and 2,149 | |
+| a tenth answer after 0.5 to 5 s | 13,924 and 26,876 | 594 and 2,145 | 13,125 and 24,765 | 13,592 and 24,479 | 14,458 and 26,271 | |
+| a tenth never answer | 93 and 190 | 93 and 180 | 93 and 190 | | 93 and 190 | |
+| a tenth answer after 30 to 300 ms | 8,359 and 14,893 | 2,993 and 4,782 | 8,099 and 15,111 | 8,300 and 15,944 | 6,460 and 10,412 | 6,223 and 9,668 |
+| a tenth answer after 0 to 80 ms, at 70 a second | 116 and 398 | 240 and 864 | 119 and 427 | 369 and 1,250 | 114 and 414 | 336 and 936 |
+| a third answer after 0 to 150 ms, with commits of 10 ms | 8,136 and 12,932 | 8,600 and 13,466 | 8,836 and 14,083 | 9,947 and 17,637 | 8,836 and 14,083 | 8,158 and 12,944 |
+
+Empty cells were not run. For slow functions we rebuilt the scenes, so they are compared with today's code without the doubling, and not with 01e388de.
+
+| slow functions: p50 and p99, ms | without the doubling | **with it, as now** | with the median too |
 | --- | --- | --- | --- |
-| one client answers after 0.5 to 5 s | 108 and 2,131 | 107 and 2,154 | They fail, since their leases run out |
-| one never answers | 92 and 133 | the same | |
-| a tenth answer after 0.5 to 5 s | 13,924 and 26,876 | **594 and 2,145** | They fail, as before |
-| a tenth never answer | 93 and 190 | 93 and 180 | |
-| a tenth answer after 30 to 300 ms | 8,359 and 14,893 | **2,993 and 4,782** | Their p50 fell from 14 to 12 s, and none failed |
-| a tenth answer after 0 to 80 ms, at 70 a second | 116 and 398 | *240 and 864* | Their p50 rose from 193 to 409 ms |
-| a third answer after 0 to 150 ms, with commits of 10 ms | 8,136 and 12,932 | 8,600 and 13,466 | Their p50 rose from 8 to 12 s |
-| 3% of all answers are 40 to 120 ms late | 307 and 975 | 311 and 1,155 | |
-| 2 of the 100 calls lock first | 104 and 295 | the same | |
-| 10 of them do | 5,385 and 9,384 | the same | |
+| 9 of 30 calls a second take 60 ms, with commits of 2 ms: the others | 2,072 and 5,460 | 63 and 664 | 1,203 and 2,191 |
+| 5 calls a second take 100 ms | 1,832 and 5,038 | 140 and 613 | |
+| 20 such calls a second: saved a second, of 9.4 at most | 3.6 | 9.4 | 9.4 |
+| on three clients, 2 of 52 calls take 50 to 400 ms: the others | 52 and 662 | 52 and 662 | |
+| 45 quick calls a second, commits of 50 ms, and 2 that take 30 to 300 ms: the quick ones | 359 and 1,692 | 377 and 1,713 | |
+| the same with 3 | 3,408 and 9,393 | 3,464 and 9,347 | 3,735 and 9,289 |
+| the same with 4 | 4,449 and 14,715 | 4,434 and 14,476 | |
 
-| slow functions, with commits of 2 ms | before | after |
-| --- | --- | --- |
-| 9 of 30 calls a second take 60 ms: the others' p50 and p99, ms | 3,267 and 11,115 | 1,611 and 3,702 |
-| 5 calls a second take 100 ms: p50 and p99, ms | 368 and 2,093 | 272 and 917 |
-| 20 such calls a second: saved a second, of 9.4 at most | 2.5 | 9.4, with [the fix of QE3](bugs/QE3-turns-for-callers-without-time.md) |
-| on three clients, 2 of 52 calls take 50 to 400 ms: the others' p99, and their own, ms | 662 and 1,809 | 384 and *3,258* |
-
-| 45 quick calls a second, commits of 50 ms, and so many that take 30 to 300 ms | the quick ones' p50 and p99 before, ms | after | slow ones that failed before | after |
-| --- | --- | --- | --- | --- |
-| 2 | 309 and 1,094 | 192 and 494 | none | none |
-| 3, which fills the entity | 1,183 and 4,660 | 271 and 975 | none | *2 of 266* |
-| 4 | 5,298 and 20,477 | 342 and 1,303 | 18 of 375 | *85* |
-
-The cost is in italics. Callers that are only a little slow now lapse where the mean had spared them, and reruns wait longer. On an entity that is overloaded, they are now the ones that fail.
-
-## What each part gains
-
-These rows are from a draft that had the first three changes, where a tenth of the clients answer after 30 to 300 ms.
-
-| | the healthy callers' p50 and p99, ms |
-| --- | --- |
-| all three | 2,487 and 4,819 |
-| with the mean | 6,926 and 10,951 |
-| with reruns in order of arrival | 6,553 and 9,839 |
-| with a preview for each call | 5,449 and 7,796 |
+- The doubling is a clear gain for slow functions. It costs up to 9% where clients are slow.
+- The median is a loss without the passing. Where a third of the clients are slow, 522 of their 3,044 calls failed with it, and none without.
+- The sharing gains a fifth to a third in one row, and nothing clear in the others. It could also carry a client's new call past an older one that waited for a preview. We measured it with a guard against that, and left it out.
 
 ## On real processes
 
-`./fencepost bench workloads/busy-entity.json` ran once on each version, with three nodes, the relays and the load on two cores. The host took nothing, and both verdicts were clean.
+`./fencepost bench workloads/busy-entity.json` ran once before the four changes and once with all of them, with three nodes, the relays and the load on two cores. The host took nothing, and both verdicts were clean.
 
 | p50 and p99, ms | before | after |
 | --- | --- | --- |
@@ -87,19 +76,21 @@ These rows are from a draft that had the first three changes, where a tenth of t
 | other entities | 79 and 220 | 81 and 239 |
 
 **This did not confirm the gain.** The quick callers waited about as long, and the slow ones longer. Other entities took 80 ms around a commit of about 50, so the round trips alone probably took over half of the entity's time, which is all that the quick callers are sure of.
-That is a guess, since we did not measure the trip. The run should be repeated on a machine with cores to spare.
+That is a guess, since we did not measure the trip. Today's code has not had that run.
 
 ## What we tried and left
 
-- **Passing for twice as long** gave the healthy callers 389 and 2,583 ms in that case, but 12% of the slow clients' calls then failed. We chose the share at which none does.
-- **Passing for the whole time, although the others had caught up,** left the entity idle beside waiting reruns. A run on real processes showed it, by two slow calls that timed out. In the model, 14 of those 266 failed.
+These trials had the passing.
+
+- **Passing for twice as long** gave the healthy callers 389 and 2,583 ms where a tenth answer after 30 to 300 ms, but 12% of the slow clients' calls then failed. We chose the share at which none does.
+- **Passing for the whole time, although the others had caught up,** left the entity idle beside waiting reruns. A run on real processes showed it, by two slow calls that timed out. In the model, 14 of 266 failed.
 - **No passing once half of a rerun's wait is gone** saved some of them, but brought the quick callers' p99 back to 16 s at 4 slow calls a second.
 - **Doubling for every late commit.** Ten of them arrive during one lost lease, and the next starved client then kept its preview for 2 s. The healthy p99 was 11.9 s.
-- **No lapse before one and a half commits.** It gave 161 and 621 ms where the cost is in italics, but 3,775 and 5,629 for 30 to 300 ms, and a p99 of 500 beside clients that never answer.
+- **No lapse before one and a half commits.** It gave 161 and 621 ms where a tenth answer after 0 to 80 ms, but 3,775 and 5,629 for 30 to 300 ms, and a p99 of 500 beside clients that never answer.
 - **A second preview in place of the grant** would spare the rerun its wait for commits. We did not build it, since a second run is promised a real grant (P66).
 
 ## What stands in the way
 
-- A caller that needs 2 s between reading and writing holds everybody up for 2 s, or is never served. So beside a starved client, p99 is one lease.
+- A caller that needs 2 s between reading and writing holds everybody up for 2 s, or is never served. So beside a starved client, p99 is one lease, and the leases of many such clients add up.
 - Each plain lock costs the entity a commit or two. Ten a second fill it at commits of 50 ms.
 - Above one update for each mean round trip, only a shorter trip or patches help. The client's pacing is not on that trip, since it holds back new work and never a commit.

@@ -4,8 +4,8 @@
 
 **The cause.** A call waited for all of its timeout. Once the line was longer than that, each turn went to the oldest caller, who had too little time left to use it.
 
-**The fix.** A call keeps its place until it has only a lease left, or a quarter of its timeout if that is less. It then goes to the back. All three clients ask for that much less `wait_ms`, and the Java client also orders its own line so.
-We did not let it give up at that moment, as first planned. Behind one long holder it can still be served, and it fails at its timeout as before.
+**The fix.** A call keeps its place until it has too little time left for a turn, which [TS4](TS4-steady-line-loses-calls.md) defines. All three clients ask for that much less `wait_ms`, and then ask again from the back.
+Behind one long holder it can so still be served. In the Java client's own line it is refused if a later call can use the turn, for the reason in [TS3](TS3-older-calls-saved-last.md).
 
 **The cost.** A call that waits that long sends one more request, and others may pass it. A caller of plain HTTP must leave itself the time, by its `wait_ms`.
 

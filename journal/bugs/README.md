@@ -819,3 +819,8 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [QE1. A frozen application cost a lease for each of its waiters](QE1-a-lease-for-each-waiter.md)
 - [QE2. A frozen follower stopped a busy entity](QE2-frozen-follower-keeps-its-waiters.md)
 - [QE3. A long line served only callers that were about to time out](QE3-turns-for-callers-without-time.md)
+- [TS1. A dead holder starved other clients' reruns](TS1-dead-holder-starves-reruns.md)
+- [TS2. A call that locked first was passed as a rerun](TS2-lock-first-call-is-passed.md)
+- [TS3. A client's older calls were saved after its newer ones](TS3-older-calls-saved-last.md)
+- [TS4. A steady line lost calls that fitted their timeout](TS4-steady-line-loses-calls.md)
+- [TS5. A late Python function cost its process's other calls their places](TS5-late-function-costs-siblings-their-places.md)
