@@ -49,7 +49,7 @@ An independent check then showed that it starved healthy callers ([TS1](bugs/TS1
 | a tenth answer after 0 to 80 ms, at 70 a second | 116 and 398 | 240 and 864 | 119 and 427 | 369 and 1,250 | 114 and 414 | 336 and 936 |
 | a third answer after 0 to 150 ms, with commits of 10 ms | 8,136 and 12,932 | 8,600 and 13,466 | 8,836 and 14,083 | 9,947 and 17,637 | 8,836 and 14,083 | 8,158 and 12,944 |
 
-Empty cells were not run. For slow functions we rebuilt the scenes, so they are compared with today's code without the doubling, and not with 01e388de.
+Empty cells were not run, and the others had the first margin of [TS4](bugs/TS4-steady-line-loses-calls.md). For slow functions we rebuilt the scenes, so they are compared with today's code without the doubling, and not with 01e388de.
 
 | slow functions: p50 and p99, ms | without the doubling | **with it, as now** | with the median too |
 | --- | --- | --- | --- |

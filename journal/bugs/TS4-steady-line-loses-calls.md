@@ -4,7 +4,8 @@
 
 **The cause.** The fix of QE3 took a call's place away a lease or a quarter of the timeout before its end, whatever a turn took.
 
-**The fix.** In all three clients the margin is twice the client's longest recent turn, and the former margin at most. A shorter turn replaces the longest once that is 10 s old. Before the first turn there is no margin.
+**The fix.** In all three clients the margin is the client's longest recent turn, with as much again or 100 ms for the grant's way, and the former margin at most. A shorter turn replaces the longest once that is 10 s old. Before the first turn there is no margin.
+We first took twice the turn, and the case still lost one call of about 70 in each of two runs. With today's margin it lost one in a run beside builds and tests on the same four cores, where a saved call took 7.9 s of its 8, and none in the next.
 
 **The cost.** One slow turn widens the margin for all of that client's entities for a while. Clients that have never had a turn can still get one too late to use it.
 

@@ -60,17 +60,17 @@ class Outcomes(ScriptedTest):
 
     def test_a_call_that_is_short_of_time_goes_to_the_back_under_the_same_name(self) -> None:
         def timed_out() -> object:
-            self.clock.monotonic.return_value += 29
+            self.clock.monotonic.return_value += 28
             return refused("LOCK_TIMEOUT")
 
-        def half_a_second(_: object) -> dict[str, object]:
-            self.clock.monotonic.return_value += 0.5
+        def long_turn(_: object) -> dict[str, object]:
+            self.clock.monotonic.return_value += 5
             return {}
 
         self.script.update(lock=[grant(1), timed_out, grant(2)], commit=[saved(2)])
-        self.client.update("k", half_a_second)
+        self.client.update("k", long_turn)
         self.client.update("k", self.visit)
-        self.assertEqual([lock["wait_ms"] for lock in self.sent("lock") if lock["wait_ms"]], [30_000, 29_000, 1_000])
+        self.assertEqual([lock["wait_ms"] for lock in self.sent("lock") if lock["wait_ms"]], [30_000, 28_000, 2_000])
         self.assertEqual(len(set(self.client_names) - {None}), 1)
 
     def test_each_patch_has_one_key_for_all_its_copies(self) -> None:

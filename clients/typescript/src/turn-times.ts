@@ -1,4 +1,5 @@
 const MEMORY_MS = 10_000;
+const MOST_WAY_MS = 100;
 
 /** How long this client's turns have lately taken, from the grant's arrival to its end. */
 export class TurnTimes {
@@ -13,8 +14,8 @@ export class TurnTimes {
     }
   }
 
-  /** Twice the longest, since the grant must travel too. It is 0 before the first turn. */
+  /** The longest, and up to as much again for the grant's way. It is 0 before the first turn. */
   neededMs(): number {
-    return Math.ceil(2 * this.#longestMs);
+    return Math.ceil(this.#longestMs + Math.min(this.#longestMs, MOST_WAY_MS));
   }
 }

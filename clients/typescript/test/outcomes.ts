@@ -313,7 +313,7 @@ describe("outcomes", { concurrency: true }, () => {
       return request.forward();
     });
     const client = connect(proxies.urls, { silenceMs: 60_000, timeoutMs: 20_000, leaseMs: 5_000 });
-    await client.update(newKey(), () => sleep(2_600, {}));
+    await client.update(newKey(), () => sleep(5_000, {}));
     assert.ok((await client.update(newKey(), visit)).changed);
 
     const locks = proxies.exchanges.filter(({ kind }) => kind === "lock");

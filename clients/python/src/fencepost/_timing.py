@@ -9,6 +9,7 @@ from contextlib import contextmanager
 _LONGEST_CALL_SECONDS = 3600
 
 _TURN_MEMORY_SECONDS = 10
+_MOST_WAY_SECONDS = 0.1
 
 
 class Deadline:
@@ -47,8 +48,8 @@ class TurnTimes:
                 self._longest, self._longest_ended = ended - began, ended
 
     def needed_ms(self) -> int:
-        """Twice the longest, since the grant must travel too. It is 0 before the first turn."""
-        return math.ceil(2 * self._longest * 1000)
+        """The longest, and up to as much again for the grant's way. It is 0 before the first turn."""
+        return math.ceil((self._longest + min(self._longest, _MOST_WAY_SECONDS)) * 1000)
 
 
 def backoff() -> Iterator[float]:
