@@ -13,7 +13,7 @@ The server says what it has been since it started. An account without rights can
 | Which server | When it started | Its `server_id` |
 | It was a standby | `pg_last_wal_receive_lsn()` is not null | It has had `STOP SLAVE`, none runs, and it is not read-only |
 | Of whom | The system identifier | `gtid_slave_pos` names the noted server |
-| It may be meant | It has a recovery target, or has replayed nothing since it started | |
+| It may be meant | It has a recovery target | |
 
 A later timeline is proof, and so is another server that was a standby. Neither is if it may be meant. A proof that is missed costs only the command, since the alarm keeps the updates.
 
@@ -25,6 +25,7 @@ A later timeline is proof, and so is another server that was a standby. Neither 
 | The place where the standby was promoted | Two that had caught up share it |
 | The timeline's history file | It takes a superuser |
 | Demand streaming for a later timeline too | A standby that reads an archive, or was cut off and restarted, would lose its proof |
+| Take a clean restart since the promotion for doubt, as it may hide a target | It was built, and [broke plain fail-overs](bugs/restarted-standby-was-not-rewound.md) |
 | `gtid_slave_pos` alone | A dump brings it along |
 
 ## One server's answers
@@ -34,7 +35,7 @@ Comparing servers at each login would have missed a node that makes no new conne
 
 ## What is left
 
-A standby that is promoted on purpose, to drop the last minute, still looks like a fail-over. A MariaDB replica that never followed the noted server needs the command.
+A standby that is promoted on purpose, to drop the last minute, still looks like a fail-over. So does a recovery whose target is removed from the settings, with a restart, before a node has looked. A MariaDB replica that never followed the noted server needs the command.
 
 ## Stored data
 

@@ -6,8 +6,8 @@
 
 **Cause.** A recovery raises the timeline just as a promotion does.
 
-**Fix.** A server keeps its recovery target until it restarts. One that has a target, or has been restarted cleanly since its timeline rose, is no proof. See [the decision](../proof-of-a-fail-over.md).
+**Fix.** A server that has a recovery target in its settings is no proof. See [the decision](../proof-of-a-fail-over.md).
 
-**Cost.** A standby with a leftover target in its settings needs the command, and so does one that is shut down and started before a node has seen it promoted.
+**Cost.** A standby with a leftover target in its settings needs the command.
 
 **Test.** `RewindTest.aLossThatNoFailOverExplainsWaitsForTheCommand`, `ServerEpochTest`, and the case QK16.

@@ -815,6 +815,7 @@ The fixes of the W, S, H and T bugs are in both commits. [The table of costs](..
 - [TF1. A passed-over time and a passed-over deletion count as applied](TF1-passed-over-time-and-deletion-leave-the-queue.md)
 - [TF2. A valid update that rightly left its row as it was got rejected](TF2-valid-update-that-leaves-no-trace-is-rejected.md)
 - [TF3. A row that came just after its UPDATE got the update called applied](TF3-row-that-comes-meanwhile-excuses-a-missed-update.md)
+- [A standby that was restarted after its promotion was not rewound](restarted-standby-was-not-rewound.md)
 - [TF4. After a further loss, a rewind sends what a resync has left](TF4-second-rewind-sends-what-a-resync-left.md)
 - [QE1. A frozen application cost a lease for each of its waiters](QE1-a-lease-for-each-waiter.md)
 - [QE2. A frozen follower stopped a busy entity](QE2-frozen-follower-keeps-its-waiters.md)

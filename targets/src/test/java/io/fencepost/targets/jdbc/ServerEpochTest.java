@@ -48,6 +48,14 @@ class ServerEpochTest {
       assertThat(promoted.getSystem()).isEqualTo(first.getSystem());
       assertThat(promoted.getTimeline()).isEqualTo(2);
       assertThat(promoted.getMayBeMeant()).isFalse();
+
+      Path pidFile = files.data().resolve("postmaster.pid");
+      long pid = Long.parseLong(Files.readAllLines(pidFile).get(0));
+      ProcessHandle.of(pid).orElseThrow().destroy();
+      await().atMost(PATIENCE).until(() -> Files.notExists(pidFile));
+      server.restart();
+      assertThat(epochOf(server).getTimeline()).isEqualTo(2);
+      assertThat(epochOf(server).getMayBeMeant()).as("after a clean restart").isFalse();
     }
   }
 

@@ -21,16 +21,17 @@ final class PostgresEpoch {
         AND has_function_privilege('pg_walfile_name(pg_lsn)', 'EXECUTE')
         AND has_function_privilege('pg_current_wal_lsn()', 'EXECUTE')
         AND has_function_privilege('pg_postmaster_start_time()', 'EXECUTE')
-        AND has_function_privilege('pg_last_wal_receive_lsn()', 'EXECUTE')
-        AND has_function_privilege('pg_last_wal_replay_lsn()', 'EXECUTE')""";
+        AND has_function_privilege('pg_last_wal_receive_lsn()', 'EXECUTE')""";
 
-  /** It fails on a standby. Both positions and the recovery's target stay until a restart. */
+  /**
+   * It fails on a standby. The position stays until a restart, and the target until it is removed.
+   */
   private static final String EPOCH =
       """
       SELECT system_identifier, substr(pg_walfile_name(pg_current_wal_lsn()), 1, 8),
         (date_part('epoch', pg_postmaster_start_time()) * 1e6)::bigint,
         pg_last_wal_receive_lsn() IS NOT NULL,
-        pg_last_wal_replay_lsn() IS NULL OR concat(current_setting('recovery_target', true),
+        concat(current_setting('recovery_target', true),
           current_setting('recovery_target_name', true), current_setting('recovery_target_time', true),
           current_setting('recovery_target_xid', true), current_setting('recovery_target_lsn', true)) <> ''
       FROM pg_control_system()""";
