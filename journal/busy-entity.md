@@ -31,7 +31,7 @@ We call that the doubling. [The fix of QE3](bugs/QE3-turns-for-callers-without-t
 
 ## What we undid
 
-Three more changes were in the project for an hour. Their code is at 5d4069eb, on the branch `lost/passing-reruns`.
+Three more changes were in the project for an hour. Their code is at `5d4069eb`.
 
 - **The passing.** After a rerun's turn, others could pass the next rerun for as long as that one had held them up, or three times that if its lease ran out.
 - **The median.** A preview lapsed after eight times the shard's median preview, in place of the mean, which slow clients raise.

@@ -6,6 +6,8 @@ These come from reading, or were seen once. None has a case yet. Those that coul
 
 - An event that changes what `read` gives holds the entity's waits.
 - A restored cluster may bring back an earlier generation of the tokens' copies, whose stale digits would park valid events. With nine million entities those copies take about three levels of slots.
+- Respelling a time from `+00:00` to `Z` is rejected, and a `read` with `json_strip_nulls` hides an update that was passed over.
+- Beside a sequence in a default, MariaDB once refused a statement with error 1064. It probably had no space before a parameter.
 
 ## Fail-overs
 
@@ -33,5 +35,6 @@ The cases QA to QU and SA to SE ran on `12ca7784`, eight at a time: 55 said `gon
 Beyond that:
 
 - About a hundred older cases and several plans of the promise check were given `unguarded` or `--without-rewind`, and have not run since. Others may expect an ordered database to go on under an alarm.
+- The plans that upgrade cannot begin, because they give `unguarded` to the earlier release.
 - The mutants have not run. `raft-time-outs-grow` may now survive.
 - `UnsyncedServerTest` and the tests that use `OnEachServer.offer` fail if a call takes over 10 s.

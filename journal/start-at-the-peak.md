@@ -70,7 +70,7 @@ By reading, a node asks for its shards without regard to how far its writer of k
 
 ## What failed
 
-- **Building the index table by table,** so that each stays in the processor's cache: 1.3 to 2.0 s, against 1.2 to 1.9. The code is on `lost/load-by-table`.
+- **Building the index table by table,** so that each stays in the processor's cache: 1.3 to 2.0 s, against 1.2 to 1.9. The code is in `58916cb4`.
 - **Counting no live bytes during the load, with tables that double,** gained nothing. Nor did entering each row as it is read. We had guessed at misses of the cache. In the profile, threads that spun for each other took more.
 
 ## What stands in the way
