@@ -12,8 +12,11 @@ public interface SideEffects {
   /** Before the first update. */
   default void begin() throws SQLException {}
 
-  /** Queues the undoing of what an update has set for the rest of its transaction. */
-  default void putSettingsBack() {}
+  /**
+   * Queues the undoing of what an update has set for the rest of its transaction. It fails as
+   * {@link Entangled} if the update has left something there that cannot be undone.
+   */
+  default void putSettingsBack() throws SQLException {}
 
   /**
    * The same as {@link #putSettingsBack} after the last update, for the sake of Fencepost's own

@@ -42,13 +42,16 @@ public final class PostgresAtomicity implements Atomicity {
       RUN_DEFERRED + "SET TRANSACTION READ ONLY; " + KEEP_SYNC_ON;
 
   private final PostgresHandlers handlers;
+  private final List<String> trusted;
 
   public PostgresAtomicity(List<String> trusted) {
+    this.trusted = trusted;
     handlers = new PostgresHandlers(trusted);
   }
 
   @Override
   public void markTransaction(Connection connection) throws SQLException {
+    PostgresNotifications.of(connection).watch(trusted);
     handlers.watch(connection);
   }
 

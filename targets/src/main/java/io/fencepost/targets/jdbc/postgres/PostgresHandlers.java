@@ -86,7 +86,7 @@ final class PostgresHandlers {
   }
 
   /** The server words the place in its own language, around the routine's name. */
-  private static boolean isIn(String place, String routine) {
+  static boolean isIn(String place, String routine) {
     return Pattern.compile("(?<!\\w)" + Pattern.quote(routine) + "\"?\\(").matcher(place).find();
   }
 

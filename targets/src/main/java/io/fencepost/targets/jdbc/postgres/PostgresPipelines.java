@@ -65,6 +65,7 @@ final class PostgresPipelines {
 
   private final boolean mayKeep;
   private final Set<String> placesOfHandledErrors = new HashSet<>();
+  private final Set<PostgresNotifications.Sent> notifications = new HashSet<>();
   private final Map<String, Query> kept = new HashMap<>();
 
   PostgresPipelines(Connection made, boolean mayKeep) throws SQLException {
@@ -123,6 +124,10 @@ final class PostgresPipelines {
   /** See {@link PostgresHandlers}, which empties it. */
   Set<String> placesOfHandledErrors() {
     return placesOfHandledErrors;
+  }
+
+  Set<PostgresNotifications.Sent> notifications() {
+    return notifications;
   }
 
   private boolean isKept(String sql) {
@@ -238,6 +243,7 @@ final class PostgresPipelines {
     @Override
     public void handleWarning(SQLWarning notice) {
       PostgresHandlers.placeIn(notice).ifPresent(placesOfHandledErrors::add);
+      PostgresNotifications.sentBy(notice).ifPresent(notifications::add);
       if (notice instanceof PSQLWarning warning
           && "SyncRepWaitForLSN".equals(warning.getServerErrorMessage().getRoutine())) {
         pipeline.failed(

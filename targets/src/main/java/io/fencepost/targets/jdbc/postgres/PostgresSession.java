@@ -78,6 +78,10 @@ final class PostgresSession implements Session {
     return pipelines.placesOfHandledErrors();
   }
 
+  Set<PostgresNotifications.Sent> notifications() {
+    return pipelines.notifications();
+  }
+
   @Override
   public Isolation departmentsIsolation() {
     return settings.isolation();

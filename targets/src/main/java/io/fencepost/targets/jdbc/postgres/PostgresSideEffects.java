@@ -141,7 +141,8 @@ final class PostgresSideEffects implements SideEffects {
   }
 
   @Override
-  public void putSettingsBack() {
+  public void putSettingsBack() throws SQLException {
+    PostgresNotifications.of(connection).endUpdate();
     forEachChangedSetting(
         isPutBack -> {
           if (!isPutBack.getBoolean(1)) {
