@@ -1,5 +1,6 @@
 package io.fencepost.node.disk;
 
+import com.google.common.base.Stopwatch;
 import io.fencepost.node.base.DurableFiles;
 import io.fencepost.node.log.SoleReplica;
 import io.fencepost.raft.StoredReplica;
@@ -32,7 +33,15 @@ record LogOpening(
   record Opened(SegmentedLog log, long syncedTicket, Map<Integer, Found> found) {}
 
   Opened open() throws IOException {
+    Stopwatch reading = Stopwatch.createStarted();
     SegmentedLog log = recoverOrBeginAnew();
+    if (log.entries() > 0) {
+      LOG.info(
+          "Has read {} entries of the log, {} MiB, in {} ms",
+          log.entries(),
+          log.entryBytes() >> 20,
+          reading.elapsed().toMillis());
+    }
     try {
       Map<Integer, Found> found = new TreeMap<>();
       log.recovered().replicas().forEach((group, it) -> found.put(group, judge(log, group, it)));

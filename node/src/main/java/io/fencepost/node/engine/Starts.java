@@ -1,5 +1,6 @@
 package io.fencepost.node.engine;
 
+import com.google.common.base.Stopwatch;
 import io.fencepost.node.backup.Seeds;
 import io.fencepost.node.base.BadSectors;
 import io.fencepost.node.base.DamagedDataException;
@@ -187,8 +188,14 @@ final class Starts {
       return;
     }
     try {
+      Stopwatch loading = Stopwatch.createStarted();
       Services.outcomeOf(
           ReplicaFiles.load(node.snapshots(), group, state.history(), snapshot, listener));
+      LOG.debug(
+          "Shard {} has loaded its snapshot in {} ms, and has {} entries to replay",
+          group,
+          loading.elapsed().toMillis(),
+          state.lastIndex() - snapshot.index());
     } catch (UncheckedIOException failed) {
       Path folder = node.snapshots().folderOf(group, state.history(), snapshot.index());
       Path file = BadSectors.findIn(folder, node.health()::diskWorks).orElseThrow(() -> failed);
