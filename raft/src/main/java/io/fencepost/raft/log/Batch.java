@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param offset its place in the segment, also if these bytes are the copy in a slot
  */
 record Batch(long number, LogEnd end, int offset, ByteBuffer bytes, List<Batch.Row> rows) {
-  private static final int HEAD_BYTES = 44;
+  static final int HEAD_BYTES = 44;
+  private static final int LENGTH_AT = 36;
   private static final int ROW_BYTES = 28;
 
   /**
@@ -84,6 +85,11 @@ record Batch(long number, LogEnd end, int offset, ByteBuffer bytes, List<Batch.R
     }
     bytes.putInt(checksum(bytes.slice(0, tableEnd)));
     return new Batch(number, end, offset, bytes.clear(), rows);
+  }
+
+  /** What the head that begins there says, unchecked. It is 0 for a head without that stamp. */
+  static int claimedLength(long stamp, ByteBuffer file, int at) {
+    return file.getLong(at) == stamp ? file.getInt(at + LENGTH_AT) : 0;
   }
 
   /** The batch that begins there, if it has that stamp and its head and table are intact. */

@@ -3,7 +3,6 @@ package io.fencepost.raft.log;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Recovery {
   final Index index = new Index();
   final ArrayDeque<Segment> segments = new ArrayDeque<>();
+  private final BatchReader reader = new BatchReader();
 
   /** Of the last batch that counts. */
   long number;
@@ -41,8 +41,7 @@ final class Recovery {
   }
 
   private void scan(Segment segment) throws IOException {
-    ByteBuffer bytes = segment.readAll();
-    Batch batch = Batch.decode(segment.stamp, bytes, segment.firstOffset());
+    Batch batch = reader.read(segment, segment.firstOffset());
     if (batch == null) {
       missed();
     } else if (undecided != null && undecided.number() + 1 == batch.number()) {
@@ -53,7 +52,7 @@ final class Recovery {
     undecided = batch;
     segments.add(segment);
     while (batch != null) {
-      batch = Batch.decode(segment.stamp, bytes, batch.offset() + batch.length());
+      batch = reader.read(segment, batch.offset() + batch.length());
       if (batch != null) {
         count(segment);
         undecided = batch;

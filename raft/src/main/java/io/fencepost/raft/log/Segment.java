@@ -83,10 +83,6 @@ final class Segment {
     return highest;
   }
 
-  ByteBuffer readAll() throws IOException {
-    return read(0, Math.toIntExact(file.size()));
-  }
-
   /** Shorter than asked for if the file is. */
   ByteBuffer read(long offset, int length) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(length);
