@@ -135,6 +135,9 @@ final class Feed {
       more = isBehind ? replayOldEntry() : host.replica.replay(1);
     }
     if (host.replica.role() == Role.LEADER) {
+      if (ledTerm == 0 && bytesThisTurn > 0) {
+        host.node.leadersFirst().leaderReplayed(System.nanoTime());
+      }
       host.wakeToTick();
     } else {
       host.publish();
@@ -148,7 +151,8 @@ final class Feed {
   /** Each entry is written again to the records' files, which is most of what catching up costs. */
   private boolean replayOldEntry() {
     long nowNanos = System.nanoTime();
-    if (!catchUp.mayGoOn(host.lag.leaderIndex(), nowNanos)) {
+    if (!catchUp.mayGoOn(host.lag.leaderIndex(), nowNanos)
+        || !host.node.leadersFirst().letsFollowersCatchUp(nowNanos)) {
       asFollower.wakeIn(PAUSE_NANOS);
       return false;
     }

@@ -37,6 +37,7 @@ record Services(
     Health health,
     Executor chores,
     Transfers transfers,
+    LeadersFirst leadersFirst,
     RaftSettings settings,
     Supplier<Charter> charter,
     Seals seals,
