@@ -147,7 +147,7 @@ final class NodeCommand implements Runnable {
             .filter(cores -> !cores.isEmpty())
             .map(cores -> new Pinning(Pinning.OF_A_NODE, cores, CoreSet.allowed()));
     Node node = Node.start(config, source::config);
-    pinning.ifPresent(Pinning::start);
+    pinning.ifPresent(Pinning::startLending);
     while (mustStartAnew(node)) {
       node.close();
       node = Node.start(config, source::config);

@@ -73,6 +73,15 @@ class PinningTest {
   }
 
   @Test
+  void aStartingNodeUsesItsReservedCoresForAllItsWork() {
+    assumeTrue(all.size() > 1);
+    try (Pinning pinning = new Pinning(URGENT, first, all)) {
+      pinning.startLending();
+      assertThat(CoreSet.allowed()).isEqualTo(all);
+    }
+  }
+
+  @Test
   void coresThatAreNotToBeHadAreRefused() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new Pinning(URGENT, CoreSet.parse("1023"), all))
