@@ -172,6 +172,10 @@ final class Index {
     }
   }
 
+  int tables() {
+    return tables.length;
+  }
+
   /** Keys with different numbers never wait for each other. */
   int tableNumber(Fingerprint key) {
     return tableNumber(key.keyHash());

@@ -12,8 +12,7 @@ import java.util.stream.IntStream;
 
 /** Checks a snapshot's files and rebuilds the index from them, on several cores: a start waits. */
 final class Loader {
-  /** How many files are read at once, and into how many shares their keys are divided. */
-  private static final int LANES = 8;
+  private static final int FILES_AT_ONCE = 8;
 
   private record Found(Fingerprint key, long version, int depth, long place, int parts) {}
 
@@ -32,12 +31,12 @@ final class Loader {
         adopt(file, checksums.listedFor(file));
       }
     }
-    for (List<Segment> some : Lists.partition(segments.sealed(), LANES)) {
-      List<List<List<Found>>> read = some.parallelStream().map(this::rowsByLane).toList();
-      // A key's rows all take one lane, and so reach the index in the order of the files.
-      IntStream.range(0, LANES)
+    for (List<Segment> some : Lists.partition(segments.sealed(), FILES_AT_ONCE)) {
+      List<List<List<Found>>> read = some.parallelStream().map(this::rowsByTable).toList();
+      // Each table takes its rows in the order of the files, while it is in the processor's cache.
+      IntStream.range(0, index.tables())
           .parallel()
-          .forEach(lane -> read.forEach(file -> file.get(lane).forEach(this::enter)));
+          .forEach(table -> read.forEach(file -> file.get(table).forEach(this::enter)));
     }
   }
 
@@ -56,22 +55,22 @@ final class Loader {
   }
 
   /** Files from before a split hold the other half's rows too. */
-  private List<List<Found>> rowsByLane(Segment segment) {
-    List<List<Found>> lanes =
-        IntStream.range(0, LANES).<List<Found>>mapToObj(lane -> new ArrayList<>()).toList();
+  private List<List<Found>> rowsByTable(Segment segment) {
+    List<List<Found>> tables =
+        IntStream.range(0, index.tables()).<List<Found>>mapToObj(table -> new ArrayList<>()).toList();
     try {
       segment.readFile(
           (rows, offset, length, offsetInFile) -> {
             Fingerprint key = Rows.fingerprint(rows, offset);
             if (index.covers(key)) {
               long place = Place.of(segment.handle, offsetInFile, length);
-              lanes.get(index.tableNumber(key) % LANES).add(found(key, place, rows, offset));
+              tables.get(index.tableNumber(key)).add(found(key, place, rows, offset));
             }
           });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return lanes;
+    return tables;
   }
 
   private Found found(Fingerprint key, long place, byte[] rows, int offset) {
