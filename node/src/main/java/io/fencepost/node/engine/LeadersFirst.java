@@ -8,7 +8,9 @@ import java.time.Duration;
  * (journal/start-at-the-peak.md). It is handed the time, and any thread may call it.
  */
 final class LeadersFirst {
-  /** Longer than a cold lane takes to make room for more. A leader that is stuck holds up nobody. */
+  /**
+   * Longer than a cold lane takes to make room for more. A leader that is stuck holds up nobody.
+   */
   static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
 
   private volatile long replayedNanos;

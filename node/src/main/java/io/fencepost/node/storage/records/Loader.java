@@ -57,7 +57,9 @@ final class Loader {
   /** Files from before a split hold the other half's rows too. */
   private List<List<Found>> rowsByTable(Segment segment) {
     List<List<Found>> tables =
-        IntStream.range(0, index.tables()).<List<Found>>mapToObj(table -> new ArrayList<>()).toList();
+        IntStream.range(0, index.tables())
+            .<List<Found>>mapToObj(table -> new ArrayList<>())
+            .toList();
     try {
       segment.readFile(
           (rows, offset, length, offsetInFile) -> {
