@@ -29,11 +29,15 @@ final class Election {
   /** Its leader is gone, and it gives those before it in the succession their chance. */
   private boolean waitsInLine;
 
+  /** It has restarted, and has neither had a leader nor stood since. */
+  private boolean isFirstTry;
+
   Election(Store store, Guard guard, Comeback comeback, Patience patience) {
     this.store = store;
     this.guard = guard;
     this.comeback = comeback;
     this.patience = patience;
+    isFirstTry = store.term() > RaftReplica.FOUNDING_TERM;
   }
 
   void standAside(boolean aside) {
@@ -69,6 +73,7 @@ final class Election {
   }
 
   void beginPreVote() {
+    isFirstTry = false;
     supporters.clear();
     supporters.add(store.self);
     askForPreVotes();
@@ -144,9 +149,12 @@ final class Election {
    * has asked nobody until its own vote is synced, and another term would only queue behind that.
    */
   boolean isDue(long nowNanos, boolean hasLeader, boolean isCandidate) {
+    isFirstTry &= !hasLeader;
     if (hasLeader || !mayStand() || isCandidate && !supporters.contains(store.self)) {
       timer.stop();
       waitsInLine = false;
+    } else if (timer.isStopped() && isFirstTry && !standsAside) {
+      startFirstTimeOut();
     } else if (timer.isStopped()) {
       startTimeOut();
     }
@@ -172,6 +180,19 @@ final class Election {
     return members.named().stream()
         .filter(node -> members.isVoter(node) && !node.equals(store.self))
         .toList();
+  }
+
+  /**
+   * After a power cut there is no leader to wait for, and a pre-vote disturbs none that there is.
+   * So the replicas stand in their order, a round apart.
+   */
+  private void startFirstTimeOut() {
+    int place = succession.indexOf(store.self);
+    if (place < 0) {
+      startTimeOut();
+    } else {
+      timer.start(place * timeOutNanos() / 4 + randomUpTo(timeOutNanos() / 8));
+    }
   }
 
   private void startTimeOut() {

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftReplica {
   /** A group in this term is new, so none of its replicas has been away. */
-  private static final long FOUNDING_TERM = 1;
+  static final long FOUNDING_TERM = 1;
 
   /** Says whether the leader took it. */
   private interface Request {

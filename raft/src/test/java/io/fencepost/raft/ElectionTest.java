@@ -90,6 +90,32 @@ class ElectionTest extends Scene {
     assertThat(c.ledTerm).isPositive();
   }
 
+  @Test
+  void afterAPowerCutTheFirstInLineWaitsForNoTimeOut() {
+    begin(3, RaftSettings.DEFAULTS);
+    stage.commit(a, "x");
+    List.of(a, b, c).forEach(Actor::restart);
+    lineUp(b, c, a);
+
+    stage.pass(30);
+
+    assertThat(b.ledTerm).isPositive();
+  }
+
+  @Test
+  void theFirstInLineThatRestartsAloneDeposesNobody() {
+    begin(3, RaftSettings.DEFAULTS);
+    long term = a.ledTerm;
+    b.restart();
+    lineUp(b, c, a);
+    stage.hold(of(Append.class));
+    stage.pass(100);
+    stage.heal();
+
+    assertThat(stage.sent(from(b).and(of(PreVote.class)))).isNotEmpty();
+    assertThat(a.ledTerm).isEqualTo(term);
+  }
+
   private void lineUp(Actor... succession) {
     for (Actor actor : succession) {
       actor.replica.lineUp(Stream.of(succession).map(it -> it.id).toList());
