@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * so time bounds it as well. It is handed the time (journal/restart.md).
  */
 final class SnapshotBeat {
-  static final Duration LONGEST = Duration.ofSeconds(10);
+  static final Duration LONGEST = Duration.ofSeconds(5);
 
   /** Less than this part of the most bytes is not worth a snapshot's syncs, however old it is. */
   static final int LEAST_PART = 16;
