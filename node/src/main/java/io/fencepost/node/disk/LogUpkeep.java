@@ -50,7 +50,7 @@ record LogUpkeep(SegmentedLog log, int segmentBytes, Supplier<Room> room, Boolea
 
   /** A log that is hardly written stays small, and so does one on a disk that is nearly full. */
   void prepareNextFile() throws IOException {
-    if (log.writtenBytes() >= segmentBytes / 8 && room.get().spareBytes() >= 8L * segmentBytes) {
+    if (log.writtenBytes() < 0 && room.get().spareBytes() >= 8L * segmentBytes) {
       Stopwatch step = Stopwatch.createStarted();
       log.prepareSpare(
           () -> {
