@@ -165,3 +165,8 @@ This is `peak-short.json` on a virtual machine of 32 cores whose disk did not th
 | p50 and p99, ms | a sync of the log, p50 and p99 | µs an update | cores: loops | records' writers and cleaners | the log, with its zeros | calls to databases | followers' replay | compilers |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 2.4 and 8.3 | 0.5 and 2.0 | 308 | 7.4 | 1.4 | 1.2 | 0.9 | 0.5 | 0.4 |
+
+## The fourth question
+
+It was written before its run. Since the third, the fixes of format 10 have added work to delivery, and no run has said which code takes the nodes' time at full size.
+**At `01e388de`, where does the full job's time go, down to the method, and who has the core while a loop waits for it?** The cluster is the same, and the nodes are sampled by a profiler for a minute in each half.
