@@ -195,8 +195,8 @@ final class StreamFigures {
               window.finite(),
               window.infinite(),
               p99,
-              Objects.requireNonNullElse(window.millisAt(100), 0.0),
-              answered.get(firstWindow + reports.size()),
+              Objects.requireNonNullElse(window.millisAt(50), 0.0),
+              recording.micros(at) / 1000,
               Report.rounded(stolen.coresIn(firstWindow + reports.size()))));
     }
     return reports;
