@@ -201,7 +201,7 @@ final class Proposals implements ProgressLog, MarkLog {
 
   /** When the next entry may be proposed. */
   long dueNanos() {
-    if (waiting.isEmpty() || inFlight.size() >= (System.currentTimeMillis() / 3000 % 2 == 0 ? 4 : 16)) {
+    if (waiting.isEmpty() || inFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
       return Long.MAX_VALUE;
     }
     if (mayNeedClock && !ports.otherShards().commitClock().isSet()) {
