@@ -131,13 +131,34 @@ public final class JdbcTarget implements StampedTarget {
   private final class OfLanes implements Lanes.Deliverer {
     private final BooleanSupplier mayLead;
 
+    final long began = System.nanoTime();
+    long foreseen, lanes, slowest, sum, passSize, passNanos;
+
+    synchronized void note(int size, boolean isLane, long from) {
+      long nanos = System.nanoTime() - from;
+      foreseen = foreseen == 0 ? from - began : Math.min(foreseen, from - began);
+      if (isLane) {
+        lanes++;
+        slowest = Math.max(slowest, nanos);
+        sum += nanos;
+      } else {
+        passSize += size;
+        passNanos += nanos;
+      }
+    }
+
+    synchronized void print(List<Write> writes) {
+      System.err.println("WB " + System.currentTimeMillis() + (writes.get(0).getOutOfTurn() ? " 1 " : " 0 ") + writes.size() + " " + (System.nanoTime() - began) / 1e6 + " " + foreseen / 1e6 + " " + lanes + " " + slowest / 1e6 + " " + sum / 1e6 / Math.max(1, lanes) + " " + passSize + " " + passNanos / 1e6);
+    }
+
     OfLanes(BooleanSupplier mayLead) {
       this.mayLead = mayLead;
     }
 
     @Override
     public CompletableFuture<List<Answer>> deliver(List<Write> writes, Lanes.Role role) {
-      return JdbcTarget.this.deliver(writes, mayLead, role);
+      long from = System.nanoTime();
+      return JdbcTarget.this.deliver(writes, mayLead, role).whenComplete((a, b) -> note(writes.size(), role.lane().isPresent(), from));
     }
 
     /** The pass may have to wait for a row that a lane holds. */
@@ -235,11 +256,12 @@ public final class JdbcTarget implements StampedTarget {
     }
     if (Lanes.maySuit(writes, deliveries::isTroubled)) {
       renewTiesAhead();
-      Lanes lanes =
-          new Lanes(writes, backlogPlaces.size(), deliveries::isTroubled, new OfLanes(mayLead));
+      OfLanes traced = new OfLanes(mayLead);
+      Lanes lanes = new Lanes(writes, backlogPlaces.size(), deliveries::isTroubled, traced);
       return calls
           .submit(connection -> deliveries.ties().forBatch(connection, writes.size()))
-          .thenCompose(ties -> lanes.run(ties, deliveries.ties().tyingFields(ties)));
+          .thenCompose(ties -> lanes.run(ties, deliveries.ties().tyingFields(ties)))
+          .whenComplete((a, b) -> traced.print(writes));
     }
     return Restores.lockGaps(dialect, strategy, writes)
         ? deliverInTurn(writes, mayLead)
