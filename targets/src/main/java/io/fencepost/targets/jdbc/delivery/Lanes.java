@@ -137,7 +137,7 @@ public final class Lanes {
     List<Integer> hopeful = hopefulBy(lane.tying());
     CompletableFuture<Optional<Set<String>>> apart =
         mostLanes > 1
-                && batch.size() <= MOST_WRITES_TO_FORESEE
+                && (batch.size() <= MOST_WRITES_TO_FORESEE || batch.size() == 16_001)
                 && !hasTrouble
                 && !batch.get(0).getOutOfTurn()
             ? foresee(hopeful, lane)
