@@ -4,12 +4,16 @@ import io.fencepost.harness.workload.Chart;
 import io.fencepost.harness.workload.Stay;
 import io.fencepost.harness.workload.Workload.Writing;
 import io.fencepost.protocol.Answer;
+import io.fencepost.protocol.ConfirmedWrite;
 import io.fencepost.protocol.Database;
+import io.fencepost.protocol.FenceStamp;
 import io.fencepost.protocol.QueuedEvent;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.DatabaseSpec;
+import io.fencepost.targets.FenceOwner;
 import io.fencepost.targets.Target;
 import io.fencepost.targets.Targets;
+import io.fencepost.targets.Usage;
 import io.fencepost.testbed.DatabaseServer;
 import io.fencepost.testbed.ServerFolder;
 import java.io.IOException;
@@ -29,6 +33,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -50,6 +55,19 @@ public final class WardAlone {
 
   private record Packet(byte[] bytes, long dueNanos) {}
 
+  /** A target without a stamp is a tool's, which neither holds one nor copies its tokens. */
+  private static final class NewCluster implements FenceOwner {
+    @Override
+    public Usage usage() {
+      return Usage.NEW;
+    }
+
+    @Override
+    public Optional<FenceStamp> stamp() {
+      return Optional.of(FenceStamp.newBuilder().setDatabase(1).setFounding(1).build());
+    }
+  }
+
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] tokens = new long[PATIENTS];
   private final Stay[] stays = new Stay[PATIENTS];
@@ -57,6 +75,7 @@ public final class WardAlone {
   private final DatabaseServer server;
   private final boolean isPostgres;
   private long lastToken;
+  private List<ConfirmedWrite> barrier = List.of();
 
   private WardAlone(DatabaseServer server) {
     this.server = server;
@@ -88,7 +107,7 @@ public final class WardAlone {
     }
     inBackground(WardAlone::relay);
     DepartmentSchema.install(server.url(), 0, Writing.WARD);
-    try (Target target = Targets.connect(database())) {
+    try (Target target = Targets.connect(database(), new NewCluster())) {
       target.createTables().join();
       long began = System.nanoTime();
       for (int from = 0; from < PATIENTS; from += 10_000) {
@@ -152,19 +171,28 @@ public final class WardAlone {
     }
   }
 
-  private static void deliver(Target target, List<Write> batch) {
+  private void deliver(Target target, List<Write> batch) {
     List<Write> open = batch;
     while (!open.isEmpty()) {
+      open.set(0, open.get(0).toBuilder().addAllFollows(barrier).build());
       List<Answer> answers = target.apply(open).join();
       List<Write> left = new ArrayList<>();
+      Map<Integer, ConfirmedWrite> lastOfLanes = new HashMap<>();
       for (int i = 0; i < open.size(); i++) {
         switch (answers.get(i).getVerdict()) {
-          case APPLIED -> {}
+          case APPLIED ->
+              lastOfLanes.put(
+                  answers.get(i).getLane(),
+                  ConfirmedWrite.newBuilder()
+                      .setEntity(open.get(i).getEntity())
+                      .setToken(open.get(i).getToken())
+                      .build());
           case VERDICT_UNSPECIFIED -> left.add(open.get(i));
           default -> throw new IllegalStateException(answers.get(i).toString());
         }
       }
       open = left;
+      barrier = List.copyOf(lastOfLanes.values());
     }
   }
 
@@ -227,7 +255,7 @@ public final class WardAlone {
       ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null;
       while (rows != null && rows.next()) {
         System.out.printf(
-            "%6.1f %5.1f %7.1f %.110s%n",
+            "%6.1f %5.1f %7.1f %.150s%n",
             rows.getDouble(1),
             rows.getDouble(2),
             rows.getDouble(3),
