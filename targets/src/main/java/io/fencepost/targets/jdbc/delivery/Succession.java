@@ -107,7 +107,10 @@ final class Succession {
     Sql.Reply<Boolean> mayShare =
         rows.table()
             .filter(
-                table -> inAnyOrder && !rows.hasChildTables() && stretches.size() < judged.size())
+                table ->
+                    inAnyOrder
+                        && !rows.hasChildTables()
+                        && stretches.stream().anyMatch(this::couldShare))
             .map(sideEffects::allowSharing)
             .orElse(() -> false);
     tokens.makeFirstRows(connection, passed());
@@ -153,7 +156,7 @@ final class Succession {
 
   private void runSharing(List<List<Write>> stretches) throws SQLException {
     for (List<Write> stretch : stretches) {
-      if (isSharable(stretch.get(0)) && stretch.size() > 1) {
+      if (couldShare(stretch)) {
         sideEffects.writeAlone(() -> runInRounds(stretch), rows::rowsWritten);
       } else {
         runSingly(stretch);
@@ -199,6 +202,10 @@ final class Succession {
       }
     }
     return stretches;
+  }
+
+  private boolean couldShare(List<Write> stretch) {
+    return stretch.size() > 1 && isSharable(stretch.get(0));
   }
 
   private boolean isSharable(Write write) {
