@@ -59,6 +59,11 @@ public interface Dialect {
 
   StampTable.Shape stampTable(String fence);
 
+  /** Whether a step's parameter may be a {@code long[]}. */
+  default boolean takesArrays() {
+    return false;
+  }
+
   default KeySlots.Words wordsForKeys() {
     return new KeySlots.Words(
         "ON CONFLICT (slot) DO UPDATE SET",

@@ -1,20 +1,23 @@
 package io.fencepost.targets.jdbc;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.fencepost.protocol.AskedKey;
 import io.fencepost.protocol.KeyTrace;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.KeyAges;
+import io.fencepost.targets.jdbc.session.Session.Isolation;
 import io.fencepost.targets.jdbc.session.Sql;
-import io.fencepost.targets.jdbc.session.Step;
+import io.fencepost.targets.jdbc.session.Transactions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,7 +44,49 @@ public final class KeySlots {
   /**
    * @param isAge whether the hour counts from now
    */
-  private record Offer(KeyTrace key, long hour, boolean isAge) {}
+  private record Offer(KeyTrace key, long hour, boolean isAge) {
+    SlotSql.Content on(int level) {
+      return new SlotSql.Content(
+          slotOf(key, level), (fingerprintOf(key) << HOUR_BITS) + hour, isAge);
+    }
+  }
+
+  /**
+   * What a transaction has seen of the slots of some digits, on round trips that it made anyway. A
+   * digit never leaves its slot, so one that was seen is written there and not read back.
+   */
+  public final class Sighting {
+    private final Connection connection;
+    private final List<KeyTrace> sought;
+    private final Map<Integer, Long> slots = new HashMap<>();
+
+    private Sighting(Connection connection, List<KeyTrace> sought) {
+      this.connection = connection;
+      this.sought = sought;
+    }
+
+    /** Queues the reading of the other levels, for those whose first slot is another's. */
+    public void lookFurther() throws SQLException {
+      if (!sought.isEmpty()) {
+        Sql.flush(connection);
+        List<Integer> further =
+            sought.stream()
+                .filter(key -> liesBeyond(slots, key, 0))
+                .flatMap(key -> slotsOf(key).skip(1))
+                .toList();
+        sql.read(connection, further, slots);
+      }
+    }
+
+    /** -1 if it was not seen. */
+    private int levelOf(KeyTrace key) {
+      int level = 0;
+      while (level < LEVELS - 1 && liesBeyond(slots, key, level)) {
+        level++;
+      }
+      return slots.containsKey(SINCE) && holds(slots, slotOf(key, level), key) ? level : -1;
+    }
+  }
 
   static final int FIRST_SLOT = 1 << 30;
   static final int HOUR_BITS = 21;
@@ -54,57 +99,68 @@ public final class KeySlots {
   private static final int FIRST_LEVEL_SLOTS = 1 << 20;
   private static final int LEVELS = 10;
 
-  private final Words words;
+  private final SlotSql sql;
   private final boolean exist;
-  private final String table;
-  private final String column;
-  private final String isFreeOrSame;
 
   /**
    * @param exist false for a tool, whose fence need have no stamp
    */
-  KeySlots(Words words, StampTable.Shape shape, boolean exist) {
+  KeySlots(SlotSql sql, boolean exist) {
+    this.sql = sql;
     this.exist = exist;
-    this.words = words;
-    table = shape.table().name();
-    column = shape.column();
-    isFreeOrSame =
-        "(%1$s & %2$s) < %3$s OR (%1$s >> %4$s) = (%5$s >> %4$s)"
-            .formatted(
-                table + "." + column,
-                (1 << HOUR_BITS) - 1,
-                words.hour(),
-                HOUR_BITS,
-                words.offered().formatted(column));
   }
 
   /** With a stamp. Nobody knows the keys behind tokens that are there before any key is kept. */
   void begin(Connection connection, boolean hasTokens) throws SQLException {
-    String since = hasTokens ? words.hour() : Long.toString(KeyAges.ALWAYS);
+    String since = hasTokens ? sql.hour() : Long.toString(KeyAges.ALWAYS);
     keepSince(connection, since, /* replacing= */ !hasTokens);
+    Sql.flush(connection);
   }
 
   /**
-   * In the transaction that applies the writes. It costs nothing if none leaves a trace.
+   * Queues the reading of these digits' first slots. Their entities' tokens must be locked. Under a
+   * stricter isolation it reads nothing, since that could lock other entities' slots.
+   */
+  public Sighting lookFor(Connection connection, List<Long> hashes) {
+    boolean looks =
+        exist && !hashes.isEmpty() && Transactions.of(connection).isolation() == Isolation.LATEST;
+    List<KeyTrace> keys = looks ? hashes.stream().map(KeySlots::traceOf).toList() : List.of();
+    Sighting sighting = new Sighting(connection, keys);
+    if (looks) {
+      sql.read(connection, withSince(keys, 0), sighting.slots);
+    }
+    return sighting;
+  }
+
+  /**
+   * In the transaction that applies the writes. It costs nothing if none leaves a trace, and no
+   * round trip if they leave only digits that were seen.
    *
    * @param digits by their hashes
    */
-  public void note(Connection connection, List<Write> applied, Map<Long, Integer> digits)
+  public void note(
+      Connection connection, List<Write> applied, Map<Long, Integer> digits, Sighting seen)
       throws SQLException {
+    if (!exist) {
+      return;
+    }
     List<Offer> left = new ArrayList<>();
     Stream.concat(
             applied.stream().flatMap(KeyAges::tracesOf),
             applied.stream().flatMap(GiveUpTraces::leftBy))
         .forEach(key -> left.add(new Offer(key, KeyAges.hoursToKeep(key), /* isAge= */ true)));
+    ListMultimap<Integer, Offer> byLevel = ArrayListMultimap.create();
     digits.forEach(
-        (hash, digit) ->
-            left.add(new Offer(traceOf(hash), HOUR_OF_DIGIT_0 + digit, /* isAge= */ false)));
-    for (int level = 0; exist && !left.isEmpty(); level++) {
-      if (level == LEVELS) {
-        keepSince(connection, words.hour(), /* replacing= */ true);
-        return;
-      }
-      offer(connection, left, level);
+        (hash, digit) -> {
+          Offer offer = new Offer(traceOf(hash), HOUR_OF_DIGIT_0 + digit, /* isAge= */ false);
+          int level = seen.levelOf(offer.key);
+          (level < 0 ? left : byLevel.get(level)).add(offer);
+        });
+    for (int level = 0; level < LEVELS; level++) {
+      offer(connection, byLevel.get(level), left, level);
+    }
+    if (!left.isEmpty()) {
+      keepSince(connection, sql.hour(), /* replacing= */ true);
     }
   }
 
@@ -112,7 +168,7 @@ public final class KeySlots {
   List<Boolean> mayHaveHad(Connection connection, List<AskedKey> asked) throws SQLException {
     List<KeyTrace> keys = asked.stream().map(AskedKey::getKey).toList();
     Sql.Reply<List<Long>> hour =
-        Sql.queryLater(connection, "SELECT " + words.hour(), List.of(), row -> row.getLong(1));
+        Sql.queryLater(connection, "SELECT " + sql.hour(), List.of(), row -> row.getLong(1));
     Map<Integer, Long> slots = search(connection, keys);
     long now = hour.get().get(0);
     return asked.stream()
@@ -154,41 +210,30 @@ public final class KeySlots {
     return KeyTrace.newBuilder().setHash(hash).build();
   }
 
-  /** Leaves those in the list whose slot on that level is taken. */
-  private void offer(Connection connection, List<Offer> left, int level) throws SQLException {
-    SortedMap<Integer, Offer> offers = new TreeMap<>();
-    left.forEach(offer -> offers.put(slotOf(offer.key, level), offer));
-    for (List<Offer> piece : Sql.pieces(List.copyOf(offers.values()))) {
-      List<Number> parameters = new ArrayList<>();
-      for (Offer offer : piece) {
-        long number = (fingerprintOf(offer.key) << HOUR_BITS) + offer.hour;
-        parameters.addAll(List.of(slotOf(offer.key, level), number, offer.isAge ? 1 : 0));
-      }
-      String rows = Sql.repeat("(?, ? + ? * (" + words.hour() + "))", piece.size());
-      Sql.queue(connection, Step.of(upsert(rows, isFreeOrSame), parameters));
+  /**
+   * @param placed those that have their slots on that level already
+   * @param left the others. Those stay in it whose slot on that level is taken
+   */
+  private void offer(Connection connection, List<Offer> placed, List<Offer> left, int level)
+      throws SQLException {
+    sql.offer(
+        connection,
+        Stream.concat(placed.stream(), left.stream())
+            .map(offer -> offer.on(level))
+            .sorted(Comparator.comparingInt(SlotSql.Content::slot))
+            .toList());
+    if (left.isEmpty()) {
+      return;
     }
-    Map<Integer, Long> slots = read(connection, offers.keySet().stream());
+    Map<Integer, Long> slots = read(connection, Lists.transform(left, Offer::key), level);
     left.removeIf(offer -> holds(slots, slotOf(offer.key, level), offer.key));
     if (left.isEmpty() && !slots.containsKey(SINCE)) {
-      keepSince(connection, words.hour(), /* replacing= */ false);
+      keepSince(connection, sql.hour(), /* replacing= */ false);
     }
   }
 
-  private void keepSince(Connection connection, String hour, boolean replacing)
-      throws SQLException {
-    Sql.update(
-        connection, upsert("(?, " + hour + ")", Boolean.toString(replacing)), List.of(SINCE));
-  }
-
-  private String upsert(String rows, String replacesIf) {
-    return "INSERT INTO %1$s (slot, %2$s) VALUES %3$s %4$s %2$s = CASE WHEN %5$s THEN %6$s ELSE %1$s.%2$s END"
-        .formatted(
-            table,
-            column,
-            rows,
-            words.onDuplicate(),
-            replacesIf,
-            words.offered().formatted(column));
+  private void keepSince(Connection connection, String hour, boolean replacing) {
+    sql.put(connection, SINCE, hour, replacing);
   }
 
   /** No slot is ever deleted, so a key cannot lie beyond one that is missing. */
@@ -198,26 +243,29 @@ public final class KeySlots {
     List<KeyTrace> sought = new ArrayList<>(keys);
     for (int next = 0; next < LEVELS && !sought.isEmpty(); next++) {
       int level = next;
-      slots.putAll(read(connection, sought.stream().map(key -> slotOf(key, level))));
-      sought.removeIf(
-          key -> !slots.containsKey(slotOf(key, level)) || holds(slots, slotOf(key, level), key));
+      slots.putAll(read(connection, sought, level));
+      sought.removeIf(key -> !liesBeyond(slots, key, level));
     }
     return slots;
   }
 
-  /** Those slots and {@link #SINCE}, in one round trip with all that is queued. */
-  private Map<Integer, Long> read(Connection connection, Stream<Integer> wanted)
+  /** Their slots on that level and {@link #SINCE}, in one round trip with all that is queued. */
+  private Map<Integer, Long> read(Connection connection, List<KeyTrace> keys, int level)
       throws SQLException {
     Map<Integer, Long> slots = new HashMap<>();
-    for (List<Integer> piece : Sql.pieces(Stream.concat(wanted, Stream.of(SINCE)).toList())) {
-      String sql =
-          "SELECT slot, %s FROM %s WHERE slot IN (%s)"
-              .formatted(column, table, Sql.repeat("?", piece.size()));
-      Sql.queue(
-          connection, Step.of(sql, piece).eachRow(row -> slots.put(row.getInt(1), row.getLong(2))));
-    }
+    sql.read(connection, withSince(keys, level), slots);
     Sql.flush(connection);
     return slots;
+  }
+
+  private static List<Integer> withSince(List<KeyTrace> keys, int level) {
+    return Stream.concat(keys.stream().map(key -> slotOf(key, level)), Stream.of(SINCE)).toList();
+  }
+
+  /** Whether its slot on that level is another's. */
+  private static boolean liesBeyond(Map<Integer, Long> slots, KeyTrace key, int level) {
+    int slot = slotOf(key, level);
+    return slots.containsKey(slot) && !holds(slots, slot, key);
   }
 
   private static boolean isAmong(Map<Integer, Long> slots, KeyTrace key) {

@@ -96,7 +96,7 @@ public final class StampTable {
       strategy.givenUpTokens().ifPresent(it -> tokenTables.add(new TokenTable(it, OF_EVENTS)));
     }
     shape = dialect.stampTable(DatabaseSpec.fenceTable(options));
-    keys = new KeySlots(dialect.wordsForKeys(), shape, own.isPresent());
+    keys = new KeySlots(new SlotSql(dialect, shape), own.isPresent());
     String name = shape.table().name();
     select = "SELECT slot, %s FROM %s WHERE slot < 0".formatted(shape.column(), name);
     insert = "INSERT INTO %s (%s, slot) VALUES (?, ?)".formatted(name, shape.column());

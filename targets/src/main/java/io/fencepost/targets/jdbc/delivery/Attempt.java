@@ -153,9 +153,9 @@ final class Attempt {
     List<StampTable.TokenTable> neverHadRows = stamps.holdFor(connection, writes);
     tokens.lock(connection);
     tokens.requireNonePassedOver(connection);
+    RepeatGuard.Look repeats = repeatGuard.look(connection, tokens, stamps.keys(), writes);
     RowChanges rows = strategy.changes(connection, tokens, writes);
     Restores restores = new Restores(strategy, connection, writes);
-    RepeatGuard.Look repeats = repeatGuard.look(connection, tokens, stamps.keys(), writes);
     Map<String, Long> advanced = new HashMap<>();
     List<Answer> answers = new ArrayList<>(writes.size());
     sideEffects = strategy.fence().sideEffects(connection, events.writingBeside(strategy));
@@ -245,7 +245,7 @@ final class Attempt {
     lostRuns.explain(writes, answers);
     Map<Long, Integer> digits = new HashMap<>(copies);
     digits.putAll(lostRuns.leftBy(passed));
-    stamps.keys().note(connection, passed, digits);
+    stamps.keys().note(connection, passed, digits, repeats.slotsOfCopies());
     if (passed.isEmpty()) {
       strategy.fence().syncAtCommit(connection);
     } else {

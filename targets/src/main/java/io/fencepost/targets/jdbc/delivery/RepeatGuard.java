@@ -39,6 +39,7 @@ public final class RepeatGuard {
     private final Connection connection;
     private final LockedTokens tokens;
     private final TokenCopies copies;
+    private final KeySlots.Sighting ofCopies;
     private final List<Write> writes;
     private @Nullable Boolean lacksWitness;
     private @Nullable Set<String> unlikeTheirCopies;
@@ -48,6 +49,11 @@ public final class RepeatGuard {
       this.tokens = tokens;
       this.writes = writes;
       copies = new TokenCopies(connection, slots, strategy, database);
+      ofCopies = copies.lookFor(DatabaseSpec.keepsTokenCopies(options) ? writes : List.of());
+    }
+
+    KeySlots.Sighting slotsOfCopies() {
+      return ofCopies;
     }
 
     /** For a write that has passed the fence. */
@@ -83,6 +89,9 @@ public final class RepeatGuard {
         if (!mayBeRepeat(write) || !isUnlikeItsCopy(write)) {
           due.add(write);
         }
+      }
+      if (!due.isEmpty()) {
+        ofCopies.lookFurther();
       }
       return copies.leftBy(due);
     }

@@ -23,10 +23,28 @@ import java.util.stream.Collectors;
  * in the same transaction as the fence. If the two differ, one has been put back without the other.
  * See journal/second-copy-of-tokens.md.
  */
-record TokenCopies(
-    Connection connection, KeySlots slots, WriteStrategy strategy, Database database) {
+final class TokenCopies {
   /** The largest prime that a digit can hold. */
   private static final int MODULUS = (1 << KeySlots.DIGIT_BITS) - 3;
+
+  private final Connection connection;
+  private final KeySlots slots;
+  private final WriteStrategy strategy;
+  private final Database database;
+  private final Map<String, Long> hashes = new HashMap<>();
+
+  TokenCopies(Connection connection, KeySlots slots, WriteStrategy strategy, Database database) {
+    this.connection = connection;
+    this.slots = slots;
+    this.strategy = strategy;
+    this.database = database;
+  }
+
+  /** Begins to look for the slots of those writes' copies. */
+  KeySlots.Sighting lookFor(List<Write> writes) {
+    return slots.lookFor(
+        connection, writes.stream().map(Write::getEntity).distinct().map(this::hashOf).toList());
+  }
 
   /** Those of the entities whose copy is of another token than the fence's. */
   Set<String> differing(List<String> entities, LockedTokens tokens) throws SQLException {
@@ -58,8 +76,12 @@ record TokenCopies(
     return (int) Long.remainderUnsigned(token, MODULUS);
   }
 
-  /** Copies from before a time in which none were kept are stale, and so are not found. */
   private long hashOf(String entity) {
+    return hashes.computeIfAbsent(entity, this::hashAnew);
+  }
+
+  /** Copies from before a time in which none were kept are stale, and so are not found. */
+  private long hashAnew(String entity) {
     return Hashing.sha256()
         .newHasher()
         .putInt(database.getId())

@@ -189,6 +189,11 @@ public record Postgres(String url, String code) implements Dialect {
   }
 
   @Override
+  public boolean takesArrays() {
+    return true;
+  }
+
+  @Override
   public Inspector inspector() {
     return new PostgresInspector();
   }
