@@ -6,6 +6,7 @@ import io.fencepost.targets.jdbc.Handover;
 import io.fencepost.targets.jdbc.session.Pipeline;
 import io.fencepost.targets.jdbc.session.Session;
 import io.fencepost.targets.jdbc.session.Sql;
+import io.fencepost.targets.jdbc.session.Step;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -120,6 +121,11 @@ final class PostgresSession implements Session {
   @Override
   public void rollback() throws SQLException {
     connection.rollback();
+  }
+
+  @Override
+  public Optional<Step> rollbackAsStep() {
+    return Optional.of(Step.of("ROLLBACK"));
   }
 
   @Override

@@ -58,6 +58,11 @@ public interface Session {
 
   void rollback() throws SQLException;
 
+  /** Present if this may follow other steps, and leaves {@link #rollback} nothing to send. */
+  default Optional<Step> rollbackAsStep() {
+    return Optional.empty();
+  }
+
   /** Closes the socket, and sends nothing to anyone. Any thread may call it. */
   void cut();
 

@@ -147,6 +147,15 @@ public final class Transactions extends AbstractInvocationHandler {
     send(/* mayFail= */ 0);
   }
 
+  /** Sends what is queued, and then rolls back, in the same round trip if the server allows. */
+  public void sendAndRollBack() throws SQLException {
+    if (!queued.isEmpty()) {
+      session.rollbackAsStep().ifPresent(queued::add);
+    }
+    flush();
+    end(/* commits= */ false);
+  }
+
   /** Does the work only the first time that a transaction asks with that key. */
   public <T> T once(Object key, Class<T> type, Sql.Reply<T> work) throws SQLException {
     T answer = type.cast(known.get(key));

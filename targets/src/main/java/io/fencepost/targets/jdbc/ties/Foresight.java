@@ -8,6 +8,7 @@ import io.fencepost.targets.jdbc.FenceTable.Detail;
 import io.fencepost.targets.jdbc.FenceTable.Entry;
 import io.fencepost.targets.jdbc.WriteStrategy;
 import io.fencepost.targets.jdbc.WrittenParts;
+import io.fencepost.targets.jdbc.session.Transactions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -72,10 +73,8 @@ public final class Foresight {
     Map<String, Entry> entries;
     try {
       entries =
-          strategy
-              .fence()
-              .entries(connection, entities, Detail.APPLIED, /* locking= */ false)
-              .get();
+          strategy.fence().queueEntries(connection, entities, Detail.APPLIED, /* locking= */ false);
+      Transactions.of(connection).sendAndRollBack();
     } catch (SQLException unreadable) {
       return Sight.blindTo(writes); // The delivery meets the same trouble, and knows what to do.
     }
