@@ -122,6 +122,9 @@ public final class WardAlone {
         time(target, size);
       }
     }
+    if (isPostgres) {
+      asAdmin("SELECT 0, 0, sum(deadlocks), 'deadlocks' FROM pg_stat_database");
+    }
   }
 
   private void time(Target target, int size) throws SQLException {
@@ -153,10 +156,11 @@ public final class WardAlone {
                 Arrays.setAll(
                     nanos, i -> nanos[i] + now[i] - before.getOrDefault(thread, new long[3])[i]));
     System.out.printf(
-        "batch %d: %.0f rows/s, %.0f ms, us a row: server %.0f, client %.0f, wait for a core %.0f%n",
+        "batch %d: %.0f rows/s, %.0f ms, slowest %.0f, us a row: server %.0f, client %.0f, wait for a core %.0f%n",
         size,
         rows * 1e9 / total,
         times.get(times.size() / 2) / 1e6,
+        times.get(times.size() - 1) / 1e6,
         nanos[0] / rows / 1e3,
         nanos[1] / rows / 1e3,
         nanos[2] / rows / 1e3);
