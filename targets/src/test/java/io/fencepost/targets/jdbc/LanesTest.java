@@ -142,6 +142,25 @@ class LanesTest extends OnEachServer {
         .containsExactly(answers.get(0), answers.get(5));
   }
 
+  /** On PostgreSQL, its second update would lock her row in a lane while the pass moves her. */
+  @Test
+  void aBabyWithTwoUpdatesGoesWithItsMothersMove() {
+    Target target = openWithSeventyInBeds(Way.COLUMNS);
+    Stream.of(1, 2, 3)
+        .forEach(n -> verdicts(target, next("p" + n, new Stay(n, n < 3 ? "p0" : "p9")).build()));
+    List<Write> batch = new ArrayList<>(List.of(next("p0", new Stay(99, null)).build()));
+    Stream.of(1, 1, 2, 3, 3)
+        .forEach(n -> batch.add(next("p" + n, new Stay(n, n < 3 ? "p0" : "p9")).build()));
+    IntStream.range(4, 70).forEach(n -> batch.add(next("p" + n, new Stay(n, null)).build()));
+
+    List<Answer> answers = target.apply(batch).join();
+
+    assertThat(answers).extracting(Answer::getVerdict).containsOnly(APPLIED);
+    assertThat(answers)
+        .filteredOn(it -> it.getLane() == answers.get(0).getLane())
+        .containsExactlyElementsOf(answers.subList(0, 3));
+  }
+
   @Test
   void aRowThatALaneFindsChangedIsJudgedInTheSameBatch() {
     Target target = openWithSeventyInBeds(Way.COLUMNS);

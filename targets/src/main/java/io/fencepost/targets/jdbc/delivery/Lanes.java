@@ -164,6 +164,9 @@ public final class Lanes {
               int unknown = all.stream().mapToInt(Sight::unknownWrites).sum();
               Set<String> apart = new HashSet<>(hopeless);
               all.forEach(sight -> apart.addAll(sight.apart()));
+              for (String parent : List.copyOf(apart)) {
+                all.forEach(sight -> apart.addAll(sight.referrers().get(parent)));
+              }
               return Optional.of(apart)
                   .filter(
                       it -> !all.isEmpty() && unknown * WRITES_FOR_AN_UNKNOWN <= hopeful.size());

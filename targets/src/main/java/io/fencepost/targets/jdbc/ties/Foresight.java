@@ -2,6 +2,9 @@ package io.fencepost.targets.jdbc.ties;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableMultimap;
+import com.google.common.collect.Multimap;
 import com.google.protobuf.ByteString;
 import io.fencepost.protocol.Write;
 import io.fencepost.targets.jdbc.FenceTable.Detail;
@@ -35,9 +38,16 @@ public final class Foresight {
   /**
    * @param apart the entities that may have a tied update, and those whose rows such an update
    *     refers to. On MariaDB it would wait for a lane that held one of those
+   * @param referrers those of the others that have several writes, by whom they refer to.
+   *     PostgreSQL checks a row's foreign keys again with its second write in a transaction. So a
+   *     lane could hold one parent that the pass must change, and wait for another that it has
    * @param unknownWrites how many the fence says nothing about. Their entities are among those
    */
-  public record Sight(Set<String> apart, int unknownWrites) {
+  public record Sight(Set<String> apart, Multimap<String, String> referrers, int unknownWrites) {
+    public Sight(Set<String> apart, int unknownWrites) {
+      this(apart, ImmutableMultimap.of(), unknownWrites);
+    }
+
     public static Sight blindTo(List<Write> writes) {
       return new Sight(Set.copyOf(writes.stream().map(Write::getEntity).toList()), writes.size());
     }
@@ -79,6 +89,7 @@ public final class Foresight {
       return Sight.blindTo(writes); // The delivery meets the same trouble, and knows what to do.
     }
     Set<String> apart = new HashSet<>();
+    Multimap<String, String> referrers = HashMultimap.create();
     int unknown = 0;
     for (List<Write> chain : chains.values()) {
       String entity = chain.get(0).getEntity();
@@ -92,8 +103,11 @@ public final class Foresight {
           apart.addAll(referredToBy.apply(write));
         }
       }
+      if (chain.size() > 1 && !apart.contains(entity)) {
+        referredToBy.apply(chain.get(0)).forEach(parent -> referrers.put(parent, entity));
+      }
     }
-    return new Sight(apart, unknown);
+    return new Sight(apart, referrers, unknown);
   }
 
   private Optional<Predicate<ByteString>> keepingAsImported(Write first) {
