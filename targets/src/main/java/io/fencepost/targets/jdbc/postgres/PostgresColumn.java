@@ -1,7 +1,5 @@
 package io.fencepost.targets.jdbc.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -115,28 +113,38 @@ record PostgresColumn(
     return sentAs().equals(declared) ? "" : "::" + type.bare();
   }
 
+  /** Whether the server needs JSON to make a value of its type. */
+  boolean isNested() {
+    return type.encoding() == Encoding.ARRAY || type.encoding() == Encoding.COMPOSITE;
+  }
+
+  /** The place of a parameter that takes {@link #textOf}, unless the column is nested. */
+  String parameter() {
+    return cast().isEmpty() ? "?" : "?::" + sentAs() + cast();
+  }
+
   /** JSON travels as a string: nested, an escaped NUL in it would be refused. */
   String jsonOf(JsonNode field) throws RejectedValue {
+    String text = textOf(field);
+    return text == null ? "null" : isNested() && field.isContainerNode() ? text : quoted(text);
+  }
+
+  @Nullable String textOf(JsonNode field) throws RejectedValue {
     if (field.isNull()) {
-      return "null";
+      return null;
     }
     // The server calls NaN "not supported" there, as if the fault were in the statement.
     if (type.encoding() == Encoding.MONEY) {
       Numbers.require(field, name);
     }
-    boolean isJson = type.encoding() == Encoding.JSON;
-    boolean isNested = type.encoding() == Encoding.ARRAY || type.encoding() == Encoding.COMPOSITE;
     boolean isNumeric =
         type.form() == ValueForm.Scalar.NUMBER
             || form().equals(new ValueForm.ArrayOf(ValueForm.Scalar.NUMBER));
-    if ((isNumeric || isNested || type.base().equals("jsonb"))
+    if ((isNumeric || isNested() || type.base().equals("jsonb"))
         && Numbers.zerosIn(field, isNumeric) > MAX_ZEROS) {
       throw new RejectedValue("The exponents in the field for " + name + " are too large.");
     }
-    if (isNested && field.isContainerNode()) {
-      return field.toString();
-    }
-    return quoted(isJson ? JsonText.textOf(field) : requireNonNull(Fields.text(field)));
+    return type.encoding() == Encoding.JSON ? JsonText.textOf(field) : Fields.text(field);
   }
 
   static String quoted(String text) {

@@ -8,6 +8,7 @@ import io.fencepost.targets.jdbc.KeyColumn;
 import io.fencepost.targets.jdbc.Layout;
 import io.fencepost.targets.jdbc.ReadBudget;
 import io.fencepost.targets.jdbc.TableSql;
+import io.fencepost.targets.jdbc.postgres.PostgresPipelines.Untyped;
 import io.fencepost.targets.jdbc.session.Sql;
 import io.fencepost.targets.jdbc.session.Step;
 import io.fencepost.targets.jdbc.session.Transactions;
@@ -31,7 +32,10 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Rows travel as one JSON array, which the server converts to the columns' types. */
+/**
+ * Rows travel as one JSON array, which the server converts to the columns' types. The update of a
+ * single row has a parameter for each column.
+ */
 final class PostgresRows implements TableSql {
   private final Connection connection;
   private final Layout layout;
@@ -242,11 +246,29 @@ final class PostgresRows implements TableSql {
 
   @Override
   public void update(List<Row> rows, Set<Integer> unchanged, MetCheck check) throws SQLException {
+    List<Untyped> texts = rows.size() == 1 ? textsOf(rows.get(0), unchanged) : List.of();
     String sql =
         updates.computeIfAbsent(
-            List.of(rows.size() == 1, unchanged), form -> updateSql(rows.size(), unchanged));
-    Step update = Step.of(sql, List.of(json(rows, unchanged))).under(FOR_TRIGGERS);
-    Sql.queue(connection, update.counting(met -> check.check(met, rows.size())));
+            List.of(rows.size() == 1, texts.isEmpty(), unchanged),
+            form -> texts.isEmpty() ? updateSql(rows.size(), unchanged) : updateByTexts(unchanged));
+    Step update = Step.of(sql, texts.isEmpty() ? List.of(json(rows, unchanged)) : texts);
+    Sql.queue(connection, update.under(FOR_TRIGGERS).counting(met -> check.check(met, rows.size())));
+  }
+
+  /** Its values and then its key. Empty if only JSON can carry one of them to the server. */
+  private List<Untyped> textsOf(Row row, Set<Integer> unchanged) throws RejectedValue {
+    List<Untyped> texts = new ArrayList<>();
+    for (int i = 0; i < columns.size(); i++) {
+      if (!unchanged.contains(i)) {
+        String text = columns.get(i).textOf(row.values().get(i));
+        if (columns.get(i).isNested() || text != null && text.indexOf('\0') >= 0) {
+          return List.of();
+        }
+        texts.add(new Untyped(text));
+      }
+    }
+    texts.add(new Untyped(row.key()));
+    return texts;
   }
 
   @Override
@@ -291,10 +313,21 @@ final class PostgresRows implements TableSql {
   }
 
   private String updateSql(int rows, Set<Integer> unchanged) {
-    String changes =
-        eachColumn(i -> nameOf(i) + " = " + (unchanged.contains(i) ? "t." + nameOf(i) : given(i)));
     return "UPDATE %s AS t SET %s FROM %s WHERE t.%s %s w.k"
-        .formatted(layout.table(), changes, givenRows(rows), layout.key(), ofKeys("="));
+        .formatted(
+            layout.table(), changes(unchanged, this::given), givenRows(rows), layout.key(), ofKeys("="));
+  }
+
+  /** It spares the server a function and a join, which it would set up anew for each row. */
+  private String updateByTexts(Set<Integer> unchanged) {
+    String changes = changes(unchanged, i -> columns.get(i).parameter());
+    return "UPDATE %s AS t SET %s WHERE t.%s %s ?::%s"
+        .formatted(layout.table(), changes, layout.key(), ofKeys("="), keyType);
+  }
+
+  private String changes(Set<Integer> unchanged, IntFunction<String> value) {
+    return eachColumn(
+        i -> nameOf(i) + " = " + (unchanged.contains(i) ? "t." + nameOf(i) : value.apply(i)));
   }
 
   private String fromKeys() {
