@@ -99,6 +99,17 @@ The verdict was clean, and none of 7.6 million updates failed. Each time, answer
 
 Each quiet run had one spell of 7 to 10 s, which began 45 to 60 s after the load. So the zeros stay, since they take a millisecond off the typical update. **A minute's p99 is about seven times the short run's,** where the target is 1.5.
 
+## The short run, afterwards
+
+`01e388de` and `fa0de627` ran in turn on one virtual machine of 32 cores, with the prototype after each. All verdicts were clean. Nothing between them was meant to speed up this workload, and nothing shows that it did.
+
+| | p99, ms | the prototype's | the nodes' µs | cores stolen |
+| --- | --- | --- | --- | --- |
+| before | 57, 11.9, 50 | 4.7, 2.9, 2.6 | 295, 279, 272 | 0.62, 0.16, 0.16 |
+| after | 37, 6.2, 24 | 10.3, 2.6, 4.2 | 267, 275, 267 | 0.48, 0.01, 0.04 |
+
+So p99 is 2.4 to 5.8 times the prototype's, where the target is 1.5. The ten minutes were not run again, since no change had touched where their time goes.
+
 ## What stands in the way
 
 - **The processor's target of 160 µs, or 200, is missed.** All but the loops take 118 to 138 µs, and the loops' kernel takes 52. So 200 would leave 10 to 30 µs for code that takes 90 and has no peak. It needs another design, with one exchange for an update and records that point into the log.

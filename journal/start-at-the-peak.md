@@ -79,4 +79,4 @@ Three phases of about 1.8 s each are left.
 
 - **The JVM.** Armeria's first client takes 0.5 s, and the node asks its peers who they are before it may touch the log. Three nodes with heaps of 4 GiB on four cores once took 10 s to listen, with 11 s each in the kernel. We take that for the first touch of memory that the host had taken back, which a real power cut may also bring.
 - **The index of the records** is built from all their files, so it grows with the data. An index in the snapshot would end that, and make each snapshot larger.
-- **The replay** is of up to 10 s of traffic. A snapshot every 5 s would halve it, but its cost at the peak was not timed. A stored commit index would let it begin before the election. That gains little on three nodes that start together, and more where one is late.
+- **The replay** is of up to 10 s of traffic. A snapshot every 5 s (`5ff39961`) ran in turn with `5f07e99c`, three times each. All shards served after 6.8 (its host took 0.6 cores), 6.1 and 6.1 s, against 7.1, 7.4 and 8.0, and neither was always clean. It is the next step, once its cost in a long run is timed. A stored commit index would let it begin before the election. That gains little on three nodes that start together, and more where one is late.
