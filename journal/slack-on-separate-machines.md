@@ -110,6 +110,15 @@ Each quiet run had one spell of 7 to 10 s, which began 45 to 60 s after the load
 
 So p99 is 2.4 to 5.8 times the prototype's, where the target is 1.5. The ten minutes were not run again, since no change had touched where their time goes.
 
+The same two commits then met faults at the peak, in turn.
+
+| | before | after |
+| --- | --- | --- |
+| `node-loss.json` at half its length: all clean; longest without service, ms | 228, 459, 307, of which the first two lost over a core | 174, 206, 136, of which the second lost a core |
+| `mixed-outage.json`: updates that failed | 24,143, 525, 0 | 0, 0; there was no third run |
+
+That is too few runs to call the second mended. `stress-cut.json` was not run, and the interfaces were timed only on cold and crowded cores, which showed nothing new.
+
 ## What stands in the way
 
 - **The processor's target of 160 µs, or 200, is missed.** All but the loops take 118 to 138 µs, and the loops' kernel takes 52. So 200 would leave 10 to 30 µs for code that takes 90 and has no peak. It needs another design, with one exchange for an update and records that point into the log.
